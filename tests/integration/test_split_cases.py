@@ -123,14 +123,35 @@ class LabelledInput:
         return [f"call {call.name}: {line}" for line in lines]
 
 
-def assert_dumps_match_labels(case_directory: Path, output_directory: Path) -> None:
-    expected = json.loads((case_directory / "expected.json").read_text())
+def find_differences_of_parts(labelled_input, calls, dumps):
+    """Compares calls that may have several dumps, each with gaps and another in `related_calls`."""
+    all_call_ids = {call_id for call in calls for call_id in call.call_ids}
+    differences = [f"no dump has {call_id}" for call_id in all_call_ids
+                   if not any(call_id in dump.manifest["call_ids"] for dump in dumps)]
+    for dump in dumps:
+        call_ids = set(dump.manifest["call_ids"])
+        call = next(call for call in calls if call.call_ids & call_ids)
+        part = call._replace(call_ids=call.call_ids & call_ids)
+        differences += labelled_input.find_differences(part, dump, all_call_ids - call.call_ids, True)
+        related_ids = {related["call_id"] for related in dump.manifest["related_calls"]}
+        if part.call_ids != call.call_ids and not related_ids & call.call_ids:
+            differences.append(f"call {call.name}: the dump of {call_ids} lists no other part as related")
+    return differences
+
+
+def assert_dumps_match_labels(case_directory: Path, output_directory: Path, **overrides) -> None:
+    """`overrides` replace fields of expected.json."""
+    expected = json.loads((case_directory / "expected.json").read_text()) | overrides
     labelled_input = LabelledInput(case_directory)
     dumps = [labelled_input.label_dump(manifest, output_directory)
              for manifest in split_manifests(labelled_input.path, output_directory, *expected["options"])]
     is_merged = expected["allow_merge"] and len(dumps) == 1
     calls = [merge_expected_calls(entries)
              for entries in ([expected["calls"]] if is_merged else [[entry] for entry in expected["calls"]])]
+    if expected.get("allow_split"):
+        differences = find_differences_of_parts(labelled_input, calls, dumps)
+        assert not differences, "\n".join(differences)
+        return
     all_call_ids = {call_id for call in calls for call_id in call.call_ids}
 
     differences = [] if len(dumps) == len(calls) else [f"{len(dumps)} dumps, expected {len(calls)}"]
@@ -152,6 +173,8 @@ def assert_dumps_match_labels(case_directory: Path, output_directory: Path) -> N
 @pytest.mark.parametrize("case", CASES)
 def test_dumps_match_labels(case, tmp_path):
     assert_dumps_match_labels(CASE_DIRECTORY / case, tmp_path)
+    if "--link-header" in json.loads((CASE_DIRECTORY / case / "expected.json").read_text())["options"]:
+        assert_dumps_match_labels(CASE_DIRECTORY / case, tmp_path / "parts", options=[], allow_split=True)
 
 
 @pytest.mark.parametrize(("recording", "expected_packet_counts"), [

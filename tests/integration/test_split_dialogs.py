@@ -4,16 +4,10 @@ from pathlib import Path
 
 import pytest
 from labelled_capture import CALLEE, CALLER, RELAY, SERVER, Dialog, LabelledCapture
+from link_assertions import HEADERS, IDENTIFIERS, assert_declared_links, list_manifests
 from test_split_cases import split_manifests
 
 MEDIA = (CALLER, 4000), (SERVER, 6000), (SERVER, 6002), (CALLEE, 4000)
-IDENTIFIERS = {
-    "icid": {"invite_headers": "P-Charging-Vector: icid-value=a81f03c2d9e4\r\n"},
-    "guid": {"invite_headers": "Cisco-Guid: 1234567890-123456789-2345678901-345678901\r\n"},
-    "header": {"invite_headers": "X-CID: 8a7sd6f87a6sdf\r\n"},
-    "name": {"invite_headers": "X-CID: trunk-0042\r\n"},
-    "tag": {"from_tag": "as1f2e3d4c"},
-}
 
 
 def make_dialog(capture: LabelledCapture, call: str, identifier: str, is_incoming: bool) -> Dialog:
@@ -23,7 +17,7 @@ def make_dialog(capture: LabelledCapture, call: str, identifier: str, is_incomin
 
 @pytest.mark.parametrize(("identifier", "routing_time"), [("icid", 0.01), ("header", 2)])
 @pytest.mark.parametrize("course", ["plain", "slow_answer", "announcement", "failover", "busy", "cancel"])
-def test_forwarded_outcome_links_legs_without_a_common_number(
+def test_declared_header_links_legs_without_a_common_number(
         identifier: str, routing_time: float, course: str, tmp_path: Path) -> None:
     capture, time = LabelledCapture(), routing_time
     incoming, outgoing = (make_dialog(capture, "a", identifier, value) for value in (True, False))
@@ -49,7 +43,7 @@ def test_forwarded_outcome_links_legs_without_a_common_number(
         capture.send_audio("a", time + 0.4, time + 10, *MEDIA)
         outgoing.send_bye(time + 10, is_from_callee=True)
         incoming.send_bye(time + 10.02, is_from_callee=True)
-    capture.assert_dumps(tmp_path)
+    assert_declared_links(capture, tmp_path, HEADERS[identifier])
 
 
 @pytest.mark.parametrize(("status", "second_start"),
@@ -66,7 +60,7 @@ def test_abandoned_attempt_joins_the_call(status: int, second_start: float, fina
     second.send_invite(second_start, MEDIA[2])
     second.send_message(4, "INVITE", final_status)
     incoming.send_message(4.01, "INVITE", final_status)
-    capture.assert_dumps(tmp_path)
+    assert_declared_links(capture, tmp_path, HEADERS["icid"])
 
 
 @pytest.mark.parametrize(("status", "second_start"), [(302, 4.01), (407, 3.002), (486, 3.002)])
@@ -81,7 +75,7 @@ def test_abandoned_attempt_after_a_menu_joins_the_call(status: int, second_start
         dialog.send_answer(start + 2, media[1])
         capture.send_audio("a", start + 2.055, 9, *media)
         dialog.send_bye(end)
-    capture.assert_dumps(tmp_path)
+    assert_declared_links(capture, tmp_path, HEADERS["icid"])
 
 
 @pytest.mark.parametrize("is_callee_update", [False, True])
@@ -103,7 +97,7 @@ def test_repeated_answer_does_not_restore_its_direction(direction: str, is_calle
 
 
 def test_late_link_keeps_the_order_of_simultaneous_packets(tmp_path: Path) -> None:
-    test_forwarded_outcome_links_legs_without_a_common_number("tag", 2, "announcement", tmp_path)
+    test_declared_header_links_legs_without_a_common_number("tag", 2, "announcement", tmp_path)
 
 
 def test_from_tag_links_a_leg_that_follows_an_announcement(tmp_path: Path) -> None:
@@ -114,24 +108,24 @@ def test_from_tag_links_a_leg_that_follows_an_announcement(tmp_path: Path) -> No
         dialog.send_answer(start + 0.005, media[1])
         capture.send_audio("a", start + 0.05, 14, *media)
         dialog.send_bye(end, is_from_callee=True)
-    capture.assert_dumps(tmp_path)
+    assert_declared_links(capture, tmp_path, HEADERS["tag"])
 
 
 @pytest.mark.parametrize("prefix", ["", "sbc1-"])
-@pytest.mark.parametrize(("end", "expected_reasons"),
-                         [(10.02, [set()]), (7, [{"ambiguous"}] * 2), (100, [set()] * 2)])
-def test_from_tag_of_an_answered_call_needs_a_forwarded_end(prefix: str, end: float, expected_reasons: list,
-                                                            tmp_path: Path) -> None:
+@pytest.mark.parametrize(("to_number", "end", "expected_reasons"), [
+    ("442079460000", 10.02, [set()]), ("442079460000", 7, [set()]), ("2001", 10.02, [{"ambiguous"}] * 2),
+    ("2001", 7, [{"ambiguous"}] * 2), ("2001", 100, [set()] * 2)])
+def test_from_tag_of_an_answered_call_needs_both_numbers(prefix: str, to_number: str, end: float,
+                                                         expected_reasons: list, tmp_path: Path) -> None:
     capture = LabelledCapture()
     incoming = Dialog(capture, "a", CALLER, SERVER)
-    outgoing = Dialog(capture, "a", SERVER, CALLEE, from_tag=prefix + incoming.from_tag)
+    outgoing = Dialog(capture, "a", SERVER, CALLEE, from_tag=prefix + incoming.from_tag, to_number=to_number)
     for dialog, start, stop, media in (incoming, 0, 10, MEDIA[:2]), (outgoing, 3, end, MEDIA[2:]):
         dialog.send_invite(start, media[0])
         dialog.send_answer(start + 1, media[1])
         capture.send_audio("a", start + 1.05, stop, *media)
         dialog.send_bye(stop)
-    capture.write_case(tmp_path, allow_gaps=True)
-    manifests = split_manifests(tmp_path / "input", tmp_path / "calls")
+    manifests = list_manifests(capture, tmp_path)
     assert [{gap["reason"] for gap in manifest["gaps"]} for manifest in manifests] == expected_reasons
 
 
@@ -220,8 +214,8 @@ def test_reinvite_with_a_used_cseq_moves_the_media(number: int, is_callee_transa
 
 
 @pytest.mark.parametrize("rejected_count", [1, 3])
-@pytest.mark.parametrize("last_start", [3, 45])
-def test_legs_that_name_a_rejected_first_leg_are_one_call(rejected_count: int, last_start: int,
+@pytest.mark.parametrize(("delay", "last_start"), [(0, 3), (0, 45), (2, 5), (30, 45)])
+def test_legs_that_name_a_rejected_first_leg_are_one_call(rejected_count: int, delay: int, last_start: int,
                                                           tmp_path: Path) -> None:
     capture, header = LabelledCapture(), "X-CID: first-1\r\n"
     for index in range(rejected_count):
@@ -229,7 +223,7 @@ def test_legs_that_name_a_rejected_first_leg_are_one_call(rejected_count: int, l
         rejected = Dialog(capture, "a", SERVER, CALLEE, **fields)
         rejected.send_invite(0.1 * index, (SERVER, 6004))
         rejected.send_message(0.1 * index + 0.05, "INVITE", 503)
-    for start, media in (0.1 * rejected_count, MEDIA[1::-1]), (last_start + 0.003, MEDIA[2:]):
+    for start, media in (0.1 * rejected_count + delay, MEDIA[1::-1]), (last_start + 0.003, MEDIA[2:]):
         dialog = Dialog(capture, "a", SERVER, media[1][0], invite_headers=header)
         dialog.send_invite(start, media[0])
         dialog.send_answer(start + 1, media[1])

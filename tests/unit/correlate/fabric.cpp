@@ -99,7 +99,8 @@ void Fabric::send_sip(double time, const Call& call, SipStep step, int invite_nu
   const Endpoint callee = {call.callee.address, 5060};
   const auto send_hop = [&](double hop_time, const Hop& hop, const Endpoint& media) {
     const std::string suffix = hop.source == callee || hop.destination == callee ? call.b2bua_suffix : "";
-    std::string message = make_sip_message(call.get_call_id() + suffix, step, media, invite_number);
+    std::string message =
+        make_sip_message(call.get_call_id() + suffix, step, media, invite_number, call.caller_number);
     if (!call.reused_id.empty())
       message.insert(message.find("\r\nFrom"), call.id);  // Changes the Via branch.
     send_udp(hop_time, {hop}, as_bytes(message), call.id);

@@ -13,6 +13,7 @@ class MediaInteroperabilityTest : public ::testing::TestWithParam<Fabric::Layout
   void start_unlinked_calls() {
     second.caller = second.caller_public = make_endpoint(kGateway, 31000);
     second.callee = make_endpoint(kCarrier, 30000);
+    second.caller_number = 300;
     second.access = make_endpoint(kOtherRelay, 10000);
     second.core = make_endpoint(kOtherRelay, 20000);
     fabric.start_call(1, first);

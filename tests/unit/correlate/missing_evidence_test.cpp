@@ -37,7 +37,9 @@ class DirectDialogTest : public MissingEvidenceTest {
  protected:
   DirectDialogTest() {
     reuse_caller_port();
-    fabric.send_call(0, 3, make_call(3), 30);  // The gateway states that it only carries media.
+    Call earlier = make_call(3);
+    earlier.caller_number = 300;
+    fabric.send_call(0, 3, earlier, 30);  // The gateway states that it only carries media.
   }
 
   void send_proxied_setup() {

@@ -86,7 +86,7 @@ inline bool is_request(SipStep step) { return step != SipStep::kAnswer && step !
 
 // `media` is the address in the SDP of an INVITE or its answer. An `invite_number` above 1 is a re-INVITE.
 inline std::string make_sip_message(std::string_view call_id, SipStep step, const Endpoint& media = {},
-                                    int invite_number = 1) {
+                                    int invite_number = 1, int caller_number = 100) {
   const bool is_bye = step >= SipStep::kBye;
   const std::string_view method = is_bye ? "BYE" : step == SipStep::kAck ? "ACK" : "INVITE";
   std::string body;
@@ -98,12 +98,14 @@ inline std::string make_sip_message(std::string_view call_id, SipStep step, cons
   }
   return fmt::format(
       "{0}\r\nVia: SIP/2.0/UDP host.example;branch=z9hG4bK{1}{2}{3}\r\nFrom: "
-      "<sip:100@example.com>;tag=from-{1}\r\n"
-      "To: <sip:200@example.com>{4}\r\nCall-ID: {1}\r\nCSeq: {2} {3}\r\n{5}Content-Length: {6}\r\n\r\n{7}",
-      is_request(step) ? fmt::format("{} sip:200@example.com SIP/2.0", method) : "SIP/2.0 200 OK", call_id,
-      is_bye ? 100 : invite_number, method,
+      "<sip:{8}@example.com>;tag=from-{1}\r\n"
+      "To: <sip:{9}@example.com>{4}\r\nCall-ID: {1}\r\nCSeq: {2} {3}\r\n{5}Content-Length: {6}\r\n\r\n{7}",
+      is_request(step) ? fmt::format("{} sip:{}@example.com SIP/2.0", method, 2 * caller_number)
+                       : "SIP/2.0 200 OK",
+      call_id, is_bye ? 100 : invite_number, method,
       step == SipStep::kInvite && invite_number == 1 ? "" : ";tag=callee",
-      body.empty() ? "" : "Content-Type: application/sdp\r\n", body.size(), body);
+      body.empty() ? "" : "Content-Type: application/sdp\r\n", body.size(), body, caller_number,
+      2 * caller_number);
 }
 
 }  // namespace callcap::testing

@@ -110,7 +110,8 @@ TEST_F(LinkingTest, MediaAddressOfLegWhoseEndMayBeLostLinksNothing) {
   advance_time(kMinute);
   const TestDialog other{kGatewayHop, "b"};
   send_invite(other, format_sdp("198.18.1.9:30002"));
-  EXPECT_THAT(get_links("proxy", other), ElementsAre("RELATED a numbers_and_time"));
+  EXPECT_THAT(get_links("proxy", other), IsEmpty());
+  EXPECT_THAT(get_links("proxy", other, /*has_gap=*/true), ElementsAre("RELATED a numbers_and_time"));
 }
 
 TEST_F(LinkingTest, NumbersChooseBetweenPendingCallsWithOneCallId) {
@@ -218,7 +219,8 @@ TEST_F(LinkingTest, NilSessionIdAndEqualNumbersOnlyRelateCalls) {
   incoming.headers = fmt::format("Session-ID: {:032}\r\n", 0);
   outgoing = {.flow = kGatewayHop, .call_id = "b", .headers = incoming.headers};
   offer_call();
-  EXPECT_THAT(get_links("proxy", outgoing), ElementsAre("RELATED a numbers_and_time"));
+  EXPECT_THAT(get_links("proxy", outgoing), IsEmpty());
+  EXPECT_THAT(get_links("proxy", outgoing, /*has_gap=*/true), ElementsAre("RELATED a numbers_and_time"));
 }
 
 TEST_F(LinkingTest, DirectMediaLinksLegsOfB2bua) {

@@ -164,9 +164,16 @@ TEST_F(TransportTest, CompressedHepIsSignalingEvenIfItHoldsAKey) {
   EXPECT_THAT(get_gap_reasons("proxy", incoming), ElementsAre("undecoded_traffic"));
 }
 
+// Returns a dialog that shares no number with the others.
+TestDialog make_unrelated_dialog(const Flow& flow, const std::string& call_id) {
+  return {.flow = flow,
+          .call_id = call_id,
+          .headers = "From: <sip:1@host>;tag=" + call_id + "-caller\r\nTo: <sip:2@host>\r\n"};
+}
+
 TEST_F(TransportTest, CompressedWebSocketGivesAGapToTheCallsOfItsHopAndToCallsThatItMayStart) {
   const TestDialog other{kOtherCallerHop, "b"};
-  const TestDialog originated{kCarrierHop, "c"};
+  const TestDialog originated = make_unrelated_dialog(kCarrierHop, "c");
   for (const TestDialog& dialog : {incoming, other}) send_invite(dialog);
   send_frame(kCallerHop, kCallerHop.build_tcp(0, "\xc1\x64" + std::string(100, '\xff')));
   send_invite(originated);
@@ -181,7 +188,8 @@ const std::string kTlsRecord = "\x17\3\3" + encode_integer(400, 2) + std::string
 
 TEST_F(TransportTest, TlsRecordGivesAGapOnlyToCallsThatLackASideAtThatTime) {
   const TestDialog earlier{kCallerHop, "earlier"}, answered{kCallerHop, "answered"};
-  const TestDialog rejected{kCallerHop, "rejected"}, originated{kCarrierHop, "originated"};
+  const TestDialog rejected{kCallerHop, "rejected"},
+      originated = make_unrelated_dialog(kCarrierHop, "originated");
   send_invite(earlier);
   send_response(earlier, 200);
   for (const TestDialog& dialog : {answered, rejected, incoming, outgoing}) send_invite(dialog);
@@ -214,7 +222,7 @@ TEST_F(TransportTest, TlsRecordGivesNoGapIfTheOtherNodeHasHep) {
 TEST_F(TransportTest, B2buaWhoseTlsLegOnlyAnotherNodeReadsHasAGap) {
   const Flow tls_hop = make_flow("198.18.1.2:41000", "198.18.1.1:5061");
   const TestDialog received{make_flow("198.18.0.1:5060", "198.18.1.2:5060")};
-  const TestDialog sent{received.flow.get_reverse(), "c"};
+  const TestDialog sent = make_unrelated_dialog(received.flow.get_reverse(), "c");
   send_invite(received);
   for (const Flow& flow : {tls_hop, tls_hop.get_reverse()}) send_frame(flow, flow.build_tcp(0, kTlsRecord));
   send_datagram(kCollectorHop, encode_hep(tls_hop, TestDialog{tls_hop, "b"}.format_invite()));
