@@ -64,16 +64,26 @@ void match_address_pair(TrackerState& state, Leg& leg, HostId host, const Endpoi
 // A host that leaves the media path sends on each leg the address that it received on the other. An offer
 // counts with the other party's present address, because the answer can change that.
 void link_direct_media(TrackerState& state, Leg& leg, const SipEvent& event) {
-  const bool is_proxied = leg.is_transit && leg.children.empty();
-  if (is_proxied || leg.attempts.empty()) return;
-  const auto negotiation = std::ranges::find_if(
-      leg.negotiations, [](const Negotiation& entry) { return entry.is_confirmed && entry.is_complete(); });
-  if (negotiation == leg.negotiations.end() || !negotiation->has_two_way_media()) return;
+  if (leg.attempts.empty()) return;
   const Hop hop = event.get_forward_hop();
+  const auto is_party = [&](const HopEnd& end) {
+    return (end.node == kThisNode || hop.is_tapped) &&
+           (std::ranges::count(leg.attempts, end.host, &Attempt::source_host) == 0 ||
+            std::ranges::count(leg.attempts, end.host, &Attempt::destination_host) == 0);
+  };
+  if (!is_party(hop.source) && !is_party(hop.destination)) return;
+  const auto is_established = [](const Negotiation& entry) { return entry.is_confirmed && entry.is_complete(); };
+  // A tapped leg has a negotiation for each of its hops.
+  auto negotiation = std::ranges::find_if(leg.negotiations, [&](const Negotiation& entry) {
+    return is_established(entry) && entry.parties[0].signaling.address == hop.source.endpoint.address &&
+           entry.parties[1].signaling.address == hop.destination.endpoint.address;
+  });
+  if (negotiation == leg.negotiations.end()) negotiation = std::ranges::find_if(leg.negotiations, is_established);
+  if (negotiation == leg.negotiations.end() || !negotiation->has_two_way_media()) return;
   const auto& [caller, callee] = negotiation->parties;
   for (const auto& [end, own, other] :
        {std::tie(hop.source, caller, callee), std::tie(hop.destination, callee, caller)}) {
-    if (end.node != kThisNode && !hop.is_tapped) continue;
+    if (!is_party(end)) continue;
     const std::vector<SdpMedia>& sent = own.offered_media.empty() ? own.media : own.offered_media;
     match_address_pair(state, leg, end.host, sent[0].rtp, other.media[0].rtp);
   }

@@ -26,10 +26,7 @@ def mark_known_failure(request, is_failing, reason):
 @pytest.mark.parametrize("is_single_file", [False, True])
 @pytest.mark.parametrize("features", FEATURE_LISTS)
 def test_overlapping_calls_are_exact_and_have_no_finding(request, features, is_single_file):
-    if "direct_media" in features:
-        mark_known_failure(request, is_single_file, "direct media gives findings or two dumps")
-    else:
-        mark_known_failure(request, "unlinked" in features, "media does not link legs")
+    mark_known_failure(request, "direct_media" in features and is_single_file, "direct media gives findings")
     calls = [{"start_seconds": 0.13 * index, "talk_seconds": 12, "features": features.split() + variation}
              for index, variation in enumerate(2 * VARIATIONS)]
     scenario = {"concurrent_calls": 0, "clock_spread_ms": 80, "scripted_calls": calls}
