@@ -72,13 +72,16 @@ void link_direct_media(TrackerState& state, Leg& leg, const SipEvent& event) {
             std::ranges::count(leg.attempts, end.host, &Attempt::destination_host) == 0);
   };
   if (!is_party(hop.source) && !is_party(hop.destination)) return;
-  const auto is_established = [](const Negotiation& entry) { return entry.is_confirmed && entry.is_complete(); };
+  const auto is_established = [](const Negotiation& entry) {
+    return entry.is_confirmed && entry.is_complete();
+  };
   // A tapped leg has a negotiation for each of its hops.
   auto negotiation = std::ranges::find_if(leg.negotiations, [&](const Negotiation& entry) {
     return is_established(entry) && entry.parties[0].signaling.address == hop.source.endpoint.address &&
            entry.parties[1].signaling.address == hop.destination.endpoint.address;
   });
-  if (negotiation == leg.negotiations.end()) negotiation = std::ranges::find_if(leg.negotiations, is_established);
+  if (negotiation == leg.negotiations.end())
+    negotiation = std::ranges::find_if(leg.negotiations, is_established);
   if (negotiation == leg.negotiations.end() || !negotiation->has_two_way_media()) return;
   const auto& [caller, callee] = negotiation->parties;
   for (const auto& [end, own, other] :
