@@ -15,12 +15,14 @@ std::set<IpAddress> list_omitted_media_addresses(const pb::Manifest& manifest, c
   const PeerAttempts attempts(manifest, peer);
   std::set<IpAddress> party_addresses;
   std::set<IpAddress> all_addresses;
+  std::set<IpAddress> private_addresses;
   bool has_peer_media = false;
   for (const pb::MediaHop& hop : manifest.media_path()) {
     const IpAddress source = get_address(hop.source());
     const IpAddress destination = get_address(hop.destination());
     const bool is_included = peer.contains_address(source) || peer.contains_address(destination);
     has_peer_media |= is_included;
+    if (is_included && !hop.sdp_address().empty()) private_addresses.insert(get_address(hop.sdp_address()));
     if (is_included || !attempts.includes_media(from_proto(hop.range()))) continue;
     all_addresses.insert({source, destination});
     const bool may_be_sender =
@@ -29,6 +31,8 @@ std::set<IpAddress> list_omitted_media_addresses(const pb::Manifest& manifest, c
     if (is_outside_cluster(hop.received()) && (!may_be_sender || hop.direction().empty()))
       party_addresses.insert(destination);
   }
+  // Until it latches, a relay sends to the address in the SDP of a peer behind NAT. The peer never gets that.
+  for (const IpAddress& address : private_addresses) party_addresses.erase(address);
   // The peer can also be a node, whose media is on another of its addresses.
   return party_addresses.empty() && !has_peer_media ? all_addresses : party_addresses;
 }
