@@ -20,7 +20,14 @@ struct Route {
   const char* path;  // "*" matches one segment.
   pb::Token::Scope scope;
   ApiResult (*handler)(const ApiRequest&);
+  const char* parameters = "";  // The names of its query parameters, separated by spaces.
 };
+
+constexpr char kSearchParameters[] =
+    "from to number since until on time_zone status node finding peer worst min_duration max_duration "
+    "min_mos "
+    "max_mos min_loss max_loss page_size page_token";
+constexpr char kDumpParameters[] = "deduplicate signaling_only no_payload peer provisional";
 
 template <CallHandler kHandler>
 ApiResult handle_call(const ApiRequest& request) {
@@ -28,24 +35,26 @@ ApiResult handle_call(const ApiRequest& request) {
 }
 
 constexpr Route kRoutes[] = {
-    {"GET", "v1/calls", pb::Token::SIGNALING, search_calls},
-    {"GET", "v1/calls/*", pb::Token::SIGNALING, handle_call<get_manifest>},
-    {"GET", "v1/calls/*/pcapng", pb::Token::SIGNALING, handle_call<download_dump>},
-    {"GET", "v1/calls/*/pcap", pb::Token::SIGNALING, handle_call<download_dump>},
-    {"GET", "v1/calls/*/withheld.pcapng", pb::Token::MEDIA, handle_call<download_withheld_packets>},
-    {"GET", "v1/calls/*/wav", pb::Token::MEDIA, handle_call<download_audio>},
+    {"GET", "v1/calls", pb::Token::SIGNALING, search_calls, kSearchParameters},
+    {"GET", "v1/calls/*", pb::Token::SIGNALING, handle_call<get_manifest>, "provisional"},
+    {"GET", "v1/calls/*/pcapng", pb::Token::SIGNALING, handle_call<download_dump>, kDumpParameters},
+    {"GET", "v1/calls/*/pcap", pb::Token::SIGNALING, handle_call<download_dump>, kDumpParameters},
+    {"GET", "v1/calls/*/withheld.pcapng", pb::Token::MEDIA, handle_call<download_withheld_packets>,
+     kDumpParameters},
+    {"GET", "v1/calls/*/wav", pb::Token::MEDIA, handle_call<download_audio>, "hop"},
     {"GET", "v1/calls/*/dtmf", pb::Token::MEDIA, handle_call<list_dtmf_events>},
-    {"GET", "v1/calls/*/messages", pb::Token::SIGNALING, handle_call<get_messages>},
+    {"GET", "v1/calls/*/messages", pb::Token::SIGNALING, handle_call<get_messages>, "provisional"},
     {"POST", "v1/calls/*/keep", pb::Token::ADMIN, handle_call<keep_call>},
-    {"DELETE", "v1/calls/*", pb::Token::ADMIN, handle_call<delete_call>},
+    {"DELETE", "v1/calls/*", pb::Token::ADMIN, handle_call<delete_call>, "include_kept"},
     {"GET", "v1/status", pb::Token::SIGNALING, get_cluster_status},
     {"GET", "metrics", pb::Token::SIGNALING, get_metrics},
     {"GET", "v1/identity", pb::Token::SIGNALING, get_identity},
     {"GET", "v1/tokens", pb::Token::ADMIN, list_tokens},
-    {"POST", "v1/tokens/*", pb::Token::ADMIN, create_token},
+    {"POST", "v1/tokens/*", pb::Token::ADMIN, create_token, "scope"},
     {"DELETE", "v1/tokens/*", pb::Token::ADMIN, revoke_token},
-    {"GET", "v1/audit", pb::Token::ADMIN, list_audit_entries},
-    {"POST", "v1/nodes/*/decommission", pb::Token::ADMIN, decommission_node},
+    {"GET", "v1/audit", pb::Token::ADMIN, list_audit_entries,
+     "since until on time_zone page_size page_token"},
+    {"POST", "v1/nodes/*/decommission", pb::Token::ADMIN, decommission_node, "disk_lost"},
 };
 
 // Returns the route's argument if `request` matches it.
@@ -61,6 +70,18 @@ std::optional<std::string> match_route(const Route& route, const HttpRequest& re
     }
   }
   return argument;
+}
+
+// An ignored parameter, such as a misspelt no_payload, could give more than the user asked for.
+Status check_parameter_names(const Route& route, const HttpRequest& request) {
+  const std::vector<std::string> names = absl::StrSplit(route.parameters, ' ', absl::SkipEmpty());
+  for (const auto& [name, value] : request.parameters) {
+    if (std::ranges::count(names, name) != 0) continue;
+    return absl::InvalidArgumentError(
+        fmt::format("parameter \"{}\" is unknown; this request takes {}", name,
+                    names.empty() ? "none" : fmt::to_string(fmt::join(names, ", "))));
+  }
+  return absl::OkStatus();
 }
 
 StatusOr<pb::Token> authenticate_request(ApiBackend& backend, const HttpRequest& request) {
@@ -96,10 +117,13 @@ ApiResult route_request(ApiBackend& backend, const HttpRequest& request, const p
   for (const Route& route : kRoutes) {
     const std::optional<std::string> argument = match_route(route, request);
     if (!argument) continue;
-    if (token.scope() >= route.scope) return route.handler({backend, request, token, *argument, start_time});
-    return absl::PermissionDeniedError(
-        fmt::format("token \"{}\" has scope {}, and this request needs scope {}", token.name(),
-                    get_scope_name(token.scope()), get_scope_name(route.scope)));
+    if (token.scope() < route.scope) {
+      return absl::PermissionDeniedError(
+          fmt::format("token \"{}\" has scope {}, and this request needs scope {}", token.name(),
+                      get_scope_name(token.scope()), get_scope_name(route.scope)));
+    }
+    RETURN_IF_ERROR(check_parameter_names(route, request));
+    return route.handler({backend, request, token, *argument, start_time});
   }
   return absl::NotFoundError(
       fmt::format("the API has no {} /{}", request.method, fmt::join(request.path, "/")));

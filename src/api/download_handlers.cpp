@@ -200,8 +200,9 @@ ApiResult download_dump(const ApiRequest& request, pb::Manifest manifest) {
 
 ApiResult download_withheld_packets(const ApiRequest& request, pb::Manifest manifest) {
   ASSIGN_OR_RETURN(const bool omits_payload, request.http.get_flag("no_payload"));
-  if (omits_payload || !request.http.get_parameter("peer").empty())
-    return absl::InvalidArgumentError("peer and no_payload do not apply to withheld packets");
+  ASSIGN_OR_RETURN(const bool is_signaling_only, request.http.get_flag("signaling_only"));
+  if (omits_payload || is_signaling_only || request.http.parameters.contains("peer"))
+    return absl::InvalidArgumentError("peer, no_payload and signaling_only do not apply to withheld packets");
   DumpOptions options{.is_withheld = true};
   ASSIGN_OR_RETURN(options.deduplicate, request.http.get_flag("deduplicate"));
   ApiBackend& backend = request.backend;

@@ -25,7 +25,7 @@ HttpResponse make_refusal(int status, const std::string& message) {
   return response;
 }
 
-HttpRequest parse_target(const std::string& target) {
+StatusOr<HttpRequest> parse_target(const std::string& target) {
   HttpRequest request;
   StringPair parts = absl::StrSplit(target, absl::MaxSplits('?', 1));
   auto& [path, query] = parts;
@@ -34,7 +34,10 @@ HttpRequest parse_target(const std::string& target) {
   std::ranges::replace(query, '+', ' ');
   for (const auto text : absl::StrSplit(query, '&', absl::SkipEmpty())) {
     const StringPair parameter = absl::StrSplit(text, absl::MaxSplits('=', 1));
-    request.parameters.emplace(decode_percent(parameter.first), decode_percent(parameter.second));
+    const auto [entry, is_new] =
+        request.parameters.emplace(decode_percent(parameter.first), decode_percent(parameter.second));
+    if (!is_new)
+      return absl::InvalidArgumentError("parameter \"" + entry->first + "\" is given more than once");
   }
   return request;
 }
@@ -60,10 +63,11 @@ std::variant<ParsedRequest, HttpResponse> parse_request_head(std::string_view he
                               .omits_body = message.method() == http::verb::head,
                               .supports_chunks = message.version() >= kHttp11,
                               .accepts_zstd = accepts_zstd(message[http::field::accept_encoding])};
-  HttpRequest request = parse_target(message.target());
-  request.method = format.omits_body ? "GET" : std::string(message.method_string());
-  request.authorization = std::string(message[http::field::authorization]);
-  return ParsedRequest{std::move(request), format};
+  StatusOr<HttpRequest> request = parse_target(message.target());
+  if (!request.ok()) return make_error_response(request.status());
+  request->method = format.omits_body ? "GET" : std::string(message.method_string());
+  request->authorization = std::string(message[http::field::authorization]);
+  return ParsedRequest{*std::move(request), format};
 }
 
 std::string format_response_head(const HttpResponse& response, bool is_persistent) {
