@@ -49,6 +49,21 @@ groups:
         for: 1m
         labels: {severity: critical, kind: node_down}
         annotations: {summary: "{{ $labels.instance }} is down or not ready. `callcap status` gives the reason."}
+      - alert: CallcapNodeUnreachable
+        expr: max by (node) (callcap_cluster_node_up) == 0
+        for: 1m
+        labels: {severity: critical, kind: node_down}
+        annotations: {summary: "Node {{ $labels.node }} answers no API node."}
+      - alert: CallcapUnscrapedNodeProblem
+        expr: max by (node) (callcap_cluster_node_alerts{severity="problem"}) > 0 unless on (node) callcap_node_info
+        for: 2m
+        labels: {severity: critical, kind: unscraped_node}
+        annotations: {summary: "Node {{ $labels.node }} has a problem. `callcap status` names it."}
+      - alert: CallcapUnscrapedNodeWarning
+        expr: max by (node) (callcap_cluster_node_alerts{severity="warning"}) > 0 unless on (node) callcap_node_info
+        for: 2m
+        labels: {severity: warning, kind: unscraped_node}
+        annotations: {summary: "Node {{ $labels.node }} has a warning. `callcap status` names it."}
       - alert: CallcapEtcdUnreachable
         expr: callcap_etcd_connected == 0
         for: 15m

@@ -2,6 +2,7 @@
 
 #include "api/api_server.h"
 #include "api/call_lookup.h"
+#include "api/cluster_metrics.h"
 #include "api/download_budget.h"
 #include "api/http_message.h"
 #include "api/token_store.h"
@@ -29,6 +30,7 @@ struct ApiBackend {
   TokenStore tokens;
   DownloadBudget download_budget;
   ApiCounters counters;
+  ClusterMetrics cluster_metrics;
 
   // Calls `create_task` on the event loop and blocks until the task has finished.
   template <typename Function>
@@ -59,10 +61,6 @@ using CallHandler = ApiResult (*)(const ApiRequest&, pb::Manifest);
 // Passes the call that request.argument identifies to `handler` if it is sealed, and otherwise reports its
 // state.
 ApiResult handle_call_request(const ApiRequest& request, CallHandler handler);
-
-// Copies the blocks of a sealed call to segments that never expire, and exempts its records from retention.
-Task<Status> copy_and_keep_call(EventLoop& loop, IndexClient& index, StoreClient& store,
-                                pb::Manifest manifest);
 
 ApiResult get_manifest(const ApiRequest& request, pb::Manifest manifest);
 ApiResult download_dump(const ApiRequest& request, pb::Manifest manifest);

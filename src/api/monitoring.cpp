@@ -54,7 +54,7 @@ HttpResponse serve_monitoring_request(NodeContext& context, const HttpRequest& r
     return {404, "text/plain",
             "--metrics-listen serves only /metrics, /healthz and /readyz; the API is at --http-listen\n"};
   StatusOr<pb::NodeStatus> status = get_own_status(context);
-  return status.ok() ? make_metrics_response(*std::move(status))
+  return status.ok() ? make_metrics_response(context.name, *std::move(status))
                      : make_error_response(to_unavailable(status.status()));
 }
 
@@ -74,7 +74,12 @@ std::optional<HttpResponse> serve_health_check(NodeContext& context, const HttpR
   return std::nullopt;
 }
 
-HttpResponse make_metrics_response(pb::NodeStatus status) {
+std::string format_node_label(const std::string& node) {
+  return fmt::format("node=\"{}\"",
+                     absl::StrReplaceAll(node, {{"\\", "\\\\"}, {"\"", "\\\""}, {"\n", "\\n"}}));
+}
+
+HttpResponse make_metrics_response(const std::string& node, pb::NodeStatus status) {
   add_metric(status, "ready", "1 if the node performs all its roles.", status.is_ready());
   add_metric(status, "problems", "Number of problems that the node reports.", status.problems_size());
   HttpResponse response{.content_type = "text/plain; version=0.0.4; charset=utf-8"};
@@ -85,6 +90,10 @@ HttpResponse make_metrics_response(pb::NodeStatus status) {
                     metric.name().ends_with("_total") ? "counter" : "gauge", metric.value());
   }
   response.body += format_alert_metrics(status);
+  response.body += fmt::format(
+      "# HELP callcap_node_info The node's name.\n# TYPE callcap_node_info gauge\ncallcap_node_info{{{}}} "
+      "1\n",
+      format_node_label(node));
   return response;
 }
 

@@ -14,7 +14,9 @@ StatusOr<pb::NodeStatus> get_own_status(NodeContext& context);
 std::optional<HttpResponse> serve_health_check(NodeContext& context, const HttpRequest& request);
 
 // Returns the metrics and alerts of `status` in Prometheus's text format.
-HttpResponse make_metrics_response(pb::NodeStatus status);
+HttpResponse make_metrics_response(const std::string& node, pb::NodeStatus status);
+// Returns the Prometheus label `node`.
+std::string format_node_label(const std::string& node);
 
 // Serves only /metrics, /healthz and /readyz, without a token. `context` must outlive the server.
 StatusOr<std::unique_ptr<ApiServer>> start_metrics_server(const ApiOptions& options, NodeContext& context);

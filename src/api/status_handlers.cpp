@@ -15,10 +15,6 @@ namespace {
 using Json = nlohmann::ordered_json;
 using MetricTotals = std::map<std::string, double>;
 
-// The first status of a large cluster needs a TLS handshake with every node, so a node counts as down only
-// when no other has answered for kStatusSilenceTimeout.
-constexpr Duration kStatusSilenceTimeout = kSecond;
-
 constexpr size_t kMaxOutageCountPerNode = 10;
 
 struct ClusterReport {
@@ -27,23 +23,11 @@ struct ClusterReport {
   StatusOr<std::vector<NodeCoverage>> coverage;
 };
 
-using IndexedStatus = std::pair<size_t, StatusOr<pb::NodeStatus>>;
-
-Task<IndexedStatus> request_indexed_status(NodeContext& context, size_t index, std::string node) {
-  co_return IndexedStatus(index, co_await request_node_status(context, node));
-}
-
 Task<ClusterReport> collect_report(ApiBackend& backend) {
   ClusterReport report;
   report.view = backend.node.membership.get_view();
   const auto coverage = start_task(backend.node.loop, backend.index.get_coverage());
-  TaskGroup<IndexedStatus> requests(backend.node.loop);
-  for (const pb::NodeInfo& node : report.view->get_nodes()) {
-    requests.add_task(request_indexed_status(backend.node, report.statuses.size(), node.name()));
-    report.statuses.emplace_back(absl::DeadlineExceededError(node.name() + ": timed out"));
-  }
-  while (auto response = co_await requests.take_next(kStatusSilenceTimeout))
-    report.statuses[response->first] = std::move(response->second);
+  report.statuses = co_await collect_node_statuses(backend.node, report.view);
   co_await coverage.wait_until_ready();
   report.coverage = std::move(coverage.get_value());
   co_return report;
@@ -281,7 +265,9 @@ ApiResult get_metrics(const ApiRequest& request) {
              counters.failed_download_count);
   add_metric(status, "api_slow_fetches_total", "Fetches that waited over 5 s for stored data.",
              counters.slow_download_count);
-  return make_metrics_response(std::move(status));
+  HttpResponse response = make_metrics_response(request.backend.node.name, std::move(status));
+  response.body += request.backend.cluster_metrics.get_text(request.backend.node);
+  return response;
 }
 
 }  // namespace callcap

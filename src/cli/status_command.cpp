@@ -118,9 +118,17 @@ void add_status_command(CommandLine& command_line) {
   CLI::App& command =
       command_line.add_command("status", "Show nodes, coverage, shedding, redundancy and retention");
   command.add_flag("--json", *prints_json, "Print JSON");
-  set_client_action(command_line, command, [prints_json](const ApiClient& client) {
-    return handle_response(client.send_request("GET", "/v1/status"),
-                           *prints_json ? print_json : print_status);
+  auto checks_health = std::make_shared<bool>();
+  command.add_flag("--check", *checks_health, "Exit with 1 if there is a problem; warnings do not count");
+  set_client_action(command_line, command, [=](const ApiClient& client) -> StatusOr<int> {
+    bool is_healthy = false;
+    const auto print_body = [&](const Json& status) {
+      (*prints_json ? print_json : print_status)(status);
+      is_healthy = status.at("is_healthy");
+    };
+    ASSIGN_OR_RETURN(const int exit_code,
+                     handle_response(client.send_request("GET", "/v1/status"), print_body));
+    return *checks_health && !is_healthy ? 1 : exit_code;
   });
 }
 

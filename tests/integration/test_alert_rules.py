@@ -17,6 +17,11 @@ PHASE_MINUTES = 70
 HEALTHY_METRICS = {
     "up": 1,
     "callcap_ready": 1,
+    'callcap_node_info node="scraped"': 1,
+    'callcap_cluster_node_up node="relay"': 1,
+    # The rules of this node's own metrics report its alerts.
+    'callcap_cluster_node_alerts node="scraped",severity="problem"': 1,
+    'callcap_cluster_node_alerts node="scraped",severity="warning"': 1,
     "callcap_etcd_connected": 1,
     "callcap_certificate_validity_seconds": 31 * 86400,
     "callcap_sniffer_observations_total": 1_000_000,
@@ -38,6 +43,9 @@ METRIC_FAULTS = {
     "CallcapCertificateExpiring": [{"callcap_certificate_validity_seconds": 29 * 86400}],
     "CallcapAmbiguousPackets": [{"callcap_sniffer_ambiguous_packets_total": 1100}],
     "CallcapNodeDown": [{"up": 0}, {"callcap_ready": 0}],
+    "CallcapNodeUnreachable": [{'callcap_cluster_node_up node="relay"': 0}],
+    "CallcapUnscrapedNodeProblem": [{'callcap_cluster_node_alerts node="relay",severity="problem"': 1}],
+    "CallcapUnscrapedNodeWarning": [{'callcap_cluster_node_alerts node="relay",severity="warning"': 1}],
     "CallcapEtcdUnreachable": [{"callcap_etcd_connected": 0}],
     "CallcapPacketsDropped": [{"callcap_sniffer_dropped_packets_total": 1}],
     "CallcapPublishLag": [{"callcap_sniffer_publish_lag_seconds": 19}],
@@ -74,8 +82,11 @@ def test_rule_fires_only_during_its_fault(alert_name, fault_metrics, tmp_path):
     series = []
     zero_metrics = {metric: 0 for _, metrics in FAULTS for metric in metrics}
     for metric, value in (zero_metrics | HEALTHY_METRICS).items():
-        series.append(make_series(metric, "faulty", [value, fault_metrics.get(metric, value), value]))
-        series.append(make_series(metric, "healthy", [value] * 3))
+        values = [value, fault_metrics.get(metric, value), value]
+        series.append(make_series(metric, "faulty", values))
+        # All API nodes report the state of another node.
+        is_shared = metric.startswith("callcap_cluster_")
+        series.append(make_series(metric, "healthy", values if is_shared else [value] * 3))
     expectations = [make_expectation(0, []), make_expectation(1, [alert_name]), make_expectation(2, [])]
     test_file = tmp_path / "test.yml"
     test_file.write_text(json.dumps({

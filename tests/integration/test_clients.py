@@ -327,6 +327,20 @@ def test_kept_call_is_deleted_only_with_include_kept(client):
     assert call["id"] not in client.run_command("search")
 
 
+def test_node_that_does_not_answer_is_in_the_metrics_and_fails_the_check(cluster):
+    def is_up():
+        return cluster.get_metrics("index1")['cluster_node_up{node="relay1"}'] == 1
+
+    wait_until(lambda: cluster.run_client("status", "--check", exit_codes=[0, 1]).returncode == 0,
+               "the cluster is healthy")
+    wait_until(is_up, "relay1 is up")
+    with cluster.pause_node("relay1"):
+        wait_until(lambda: not is_up(), "relay1 is down")
+        assert "[node_down]" in cluster.run_client("status", "--check", exit_codes=[1]).stdout
+        cluster.run_client("status")
+    wait_until(is_up, "relay1 is up again")
+
+
 def test_decommissioned_node_is_marked_in_the_status(client):
     assert "gw9" in client.run_command("decommission", "gw9", exit_code=1)
     assert "still answers" in client.run_command("decommission", "gw1", "--disk-lost", exit_code=1)

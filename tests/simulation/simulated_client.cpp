@@ -1,7 +1,8 @@
 #include "simulation/simulated_client.h"
 
+#include "api/call_lookup.h"
 #include "api/call_reader.h"
-#include "api/handlers.h"
+#include "api/call_retention.h"
 #include "dump/dump_writer.h"
 
 namespace callcap {

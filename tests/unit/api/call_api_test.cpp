@@ -336,6 +336,9 @@ TEST_F(ApiTest, ReportsReadinessMetricsAndClusterStatus) {
   EXPECT_THAT(
       send_request("GET", "/metrics").body,
       HasSubstr("# TYPE callcap_store_disk_free_bytes gauge\ncallcap_store_disk_free_bytes 864000\n"));
+  EXPECT_THAT(
+      send_request("GET", "/metrics").body,
+      HasSubstr("callcap_cluster_node_up{node=\"api1\"} 1\ncallcap_cluster_node_up{node=\"api2\"} 0\n"));
   Json status = request_json("/v1/status");
   EXPECT_EQ(status["is_healthy"], false);
   EXPECT_EQ(status["nodes"][0]["state"], "ready");
