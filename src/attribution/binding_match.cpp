@@ -19,9 +19,11 @@ std::optional<Phase> find_phase(const RangeContext& context, const MediaBinding&
   if (context.start >= binding.range.end) {
     if (address == AddressMatch::kPeerOnly && context.start > binding.range.end + kTimeTolerance)
       return std::nullopt;
-    const Duration retention =
-        address >= AddressMatch::kHost ? BindingTable::kRetention : kPartialMatchRetention;
-    return context.start < binding.range.end + retention ? std::optional(Phase::kEnded) : std::nullopt;
+    const bool is_retained =
+        address >= AddressMatch::kHost
+            ? context.start - BindingTable::kRetention < context.find_last_use_time(binding)
+            : context.start - kPartialMatchRetention < binding.range.end;
+    return is_retained ? std::optional(Phase::kEnded) : std::nullopt;
   }
   if (context.start >= binding.range.start) return Phase::kActive;
   // With silence suppression, RTP can pause for any time before its SDP.
@@ -87,6 +89,26 @@ bool can_be_latched(const RangeContext& context, const MediaBinding& binding) {
   });
 }
 
+// True if the range is part of a STUN exchange by which the port of `binding` learned its public address. The
+// port began it before its SDP, and exchanges nothing else with that server, in this call or another.
+bool is_address_discovery(const RangeContext& context, const MediaBinding& binding) {
+  if (context.key.kind != StreamKind::kStun) return false;
+  const StreamHistory* first = &context.stream;
+  for (const StreamHistory* other : context.list_flow_streams()) {
+    const StreamKey& key = other->key;
+    if (std::minmax(key.source, key.destination) != std::minmax(context.key.source, context.key.destination))
+      continue;
+    if ((key.kind != StreamKind::kStun && key.kind != StreamKind::kIcmp) ||
+        other->ranges.front().verdict.is_attributed())
+      return false;
+    if (other->first_time < first->first_time) first = other;
+  }
+  return binding.is_local(first->key.source) && first->first_time < binding.range.start &&
+         std::ranges::none_of(
+             context.bindings.list_call_bindings(binding.call),
+             [&](const MediaBinding* own) { return own->is_peer_host(first->key.destination.address); });
+}
+
 void add_matches(const RangeContext& context, bool is_source, BindingMatches& matches) {
   const Endpoint& local = is_source ? context.key.source : context.key.destination;
   const Endpoint& remote = is_source ? context.key.destination : context.key.source;
@@ -97,7 +119,7 @@ void add_matches(const RangeContext& context, bool is_source, BindingMatches& ma
       return;
     const AddressMatch address = match_addresses(context, *binding, local, remote);
     const std::optional<Phase> phase = find_phase(context, *binding, address);
-    if (!phase) return;
+    if (!phase || (address == AddressMatch::kLocalOnly && is_address_discovery(context, *binding))) return;
     matches.push_back(
         {binding, *phase, address, is_source, phase == Phase::kActive ? context.start : binding->call.time});
     if (address == AddressMatch::kLocalOnly && phase == Phase::kActive &&

@@ -39,6 +39,11 @@ std::span<const MediaBinding* const> find_in_index(const auto& index, const Endp
 
 bool is_linked(const MediaBinding& binding) { return binding.call.root != binding.call.leg; }
 
+// Returns the key of `binding` among the tapped ones, or port 0 if it is none of them.
+Endpoint get_tapped_port(const MediaBinding& binding) {
+  return binding.is_tapped && binding.has_peer() ? Endpoint{{}, binding.local.port} : Endpoint{};
+}
+
 auto get_indexed_fields(const MediaBinding& binding) {
   return std::tie(binding.call.leg, binding.call.root, binding.local, binding.local_rtcp);
 }
@@ -140,6 +145,10 @@ std::span<const MediaBinding* const> BindingTable::find_peer_bindings(const Endp
   return find_in_index(bindings_by_peer_, get_even_port(peer));
 }
 
+std::span<const MediaBinding* const> BindingTable::find_tapped_bindings(uint16_t port) const {
+  return find_in_index(tapped_bindings_by_port_, {{}, port});
+}
+
 BindingList BindingTable::list_pair_bindings(const Endpoint& local, const Endpoint& peer) const {
   auto bindings = find_bindings(local);
   if (bindings.size() > kMaxUnsharedCount && find_peer_bindings(peer).size() < bindings.size())
@@ -219,6 +228,7 @@ void BindingTable::add_to_indexes(const MediaBinding& binding) {
   LegBindings& leg = bindings_by_leg_[binding.call.leg];
   insert_binding(leg.bindings, binding);
   leg.linked_count += is_linked(binding);
+  insert_into_index(tapped_bindings_by_port_, get_tapped_port(binding), get_tapped_port(binding), binding);
   insert_into_index(bindings_by_local_, binding.local, binding.local_rtcp, binding);
   insert_into_index(bindings_by_peer_, get_even_port(binding.peer), get_even_port(binding.peer_rtcp),
                     binding);
@@ -229,6 +239,7 @@ void BindingTable::remove_from_indexes(const MediaBinding& binding) {
   std::erase(leg->second.bindings, &binding);
   leg->second.linked_count -= is_linked(binding);
   if (leg->second.bindings.empty()) bindings_by_leg_.erase(leg);
+  erase_from_index(tapped_bindings_by_port_, get_tapped_port(binding), get_tapped_port(binding), binding);
   erase_from_index(bindings_by_local_, binding.local, binding.local_rtcp, binding);
   erase_from_index(bindings_by_peer_, get_even_port(binding.peer), get_even_port(binding.peer_rtcp), binding);
 }

@@ -45,6 +45,7 @@ struct MediaBinding {
   bool is_sender_off_route = false;  // The BYE and re-INVITEs can bypass `sender`.
   std::string route_node;            // If not empty, they reach this node instead.
   bool is_ended_by_message = false;  // See Binding.
+  bool is_tapped = false;            // The capture has no topology.
   HepOrigin hep;
   Party peer_party = Party::kUnknown;
   std::string media_type;  // Empty for audio.
@@ -80,7 +81,7 @@ struct MediaBinding {
     archive(id, call, local, local_rtcp, peer, peer_rtcp, signaling_address, range, call_start, answer_time,
             expired_media_time, is_tcp, is_relay_port, is_forwarded, is_originated, sender, is_shed,
             is_encrypted, peer_party, media_type, rtp_maps, hep, is_sender_off_route, route_node,
-            is_ended_by_message);
+            is_ended_by_message, is_tapped);
   }
 };
 
@@ -108,6 +109,8 @@ class BindingTable {
   std::span<const MediaBinding* const> find_bindings(const Endpoint& local) const;
   // Returns the bindings whose peer is `peer`, and possibly those of the adjacent port.
   std::span<const MediaBinding* const> find_peer_bindings(const Endpoint& peer) const;
+  // Returns the bindings with `is_tapped` and both addresses whose local RTP port is `port`.
+  std::span<const MediaBinding* const> find_tapped_bindings(uint16_t port) const;
   // The cost of these does not depend on the number of calls that share one of the addresses.
   BindingList list_pair_bindings(const Endpoint& local, const Endpoint& peer) const;
   BindingList list_call_bindings(const CallReference& call) const;
@@ -149,6 +152,7 @@ class BindingTable {
   absl::btree_map<uint64_t, Entry> entries_;
   EndpointIndex bindings_by_local_;
   EndpointIndex bindings_by_peer_;
+  EndpointIndex tapped_bindings_by_port_;
   absl::flat_hash_map<LegId, LegBindings> bindings_by_leg_;
 };
 

@@ -383,8 +383,9 @@ Exclusivity CandidateInspector::find_exclusivity(Timing timing) const {
   if (!other && has_one_address && std::ranges::any_of(context_.list_flow_streams(), is_sent_to_remote))
     other = find_competing_stream(!best_.is_source, false);
   if (other) return context_.is_rtp() ? Exclusivity::kSecondStream : Exclusivity::kUnknown;
-  const bool is_expected =
-      !has_one_address || ((context_.is_rtp() || best_.is_source) && runs_at_negotiation());
+  const bool is_expected = !has_one_address ||
+                           ((context_.is_rtp() || best_.is_source) && runs_at_negotiation()) ||
+                           is_uncontested_late_stream(timing);
   return is_expected ? Exclusivity::kOnlyStream : Exclusivity::kUnknown;
 }
 
@@ -482,6 +483,21 @@ bool CandidateInspector::runs_at_negotiation() const {
             const TimeRange& range = match.binding->range;
             return match.is_current() && runs_at(match.binding->is_offer() ? range.end : range.start);
           }));
+}
+
+// True if RTP on the call's port stops with the call or outlasts every stale sender, and no other call that
+// could have sent it had that port.
+bool CandidateInspector::is_uncontested_late_stream(Timing timing) const {
+  const MediaBinding& binding = get_binding();
+  const auto is_other_call = [&](const MediaBinding* other) {
+    return other->range.start < context_.run_end && !other->call.is_same_call(best_.get_call());
+  };
+  return context_.is_rtp() && timing == Timing::kDuringCall && best_.has_local_address() &&
+         (find_lifetime(timing) == Lifetime::kLastsWithCall ||
+          std::min(context_.run_end, last_binding_end_) > context_.run_start + kMinute) &&
+         find_earliest_sender_start() == context_.run_start &&
+         context_.coverage.has_all_bindings({binding.range.start, context_.start + kTimeTolerance}) &&
+         std::ranges::none_of(context_.bindings.find_bindings(get_local()), is_other_call);
 }
 
 Timestamp CandidateInspector::get_takeover_time() const {

@@ -39,6 +39,7 @@ class CandidateInspector {
   const StreamHistory* find_competing_stream(bool is_source, bool includes_same_flow) const;
   bool runs_at_negotiation() const;
   bool starts_at_announcement() const;
+  bool is_uncontested_late_stream(Timing timing) const;
   bool precedes_answer(bool has_stopped) const;
   bool lasts_with_call(Timing timing, bool has_stopped) const;
 

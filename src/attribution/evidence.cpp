@@ -290,6 +290,15 @@ bool is_sent_by_call_with_unknown_peer(const BindingMatches& matches, const Bind
          });
 }
 
+// True if the call of `matches` goes on, and no call is known or missing that obtained their port after it.
+bool keeps_former_port(const RangeContext& context, const BindingMatches& matches) {
+  return std::ranges::any_of(matches, [&](const BindingMatch& match) {
+    return match.address >= AddressMatch::kHost &&
+           context.find_last_use_time(*match.binding) > context.start + kTimeTolerance &&
+           context.coverage.has_all_bindings({match.binding->range.end, context.start + kTimeTolerance});
+  });
+}
+
 Candidate inspect_candidate(const RangeContext& context, const RangeSource& source,
                             const BindingMatches& matches, size_t call_count, Evaluation& evaluation) {
   const Lineage lineage = find_lineage(context, source, matches);
@@ -305,6 +314,9 @@ Candidate inspect_candidate(const RangeContext& context, const RangeSource& sour
   Candidate candidate = inspector.make_candidate(follows_other_call);
   CandidateFacts& facts = candidate.facts;
   facts.lineage = lineage;
+  if (facts.timing == Timing::kAfterEnd && call_count == 1 && !follows_other_call &&
+      keeps_former_port(context, matches))
+    facts.timing = Timing::kDuringCall;
   if (facts.timing == Timing::kBeforeCall && facts.address < AddressMatch::kHost &&
       may_lack_party_host(context, matches)) {
     facts.address = AddressMatch::kUnknown;
@@ -475,12 +487,12 @@ std::vector<StreamVersion> list_evidence_streams(const RangeContext& context, co
 
 Evaluation evaluate_range(const RangeContext& context) {
   const RecordingIndex index(context.streams);
-  Evaluation evaluation =
-      weigh_evidence({{index, context.bindings, context.peers, context.coverage, context.topology,
-                       context.node, context.now, context.last_packet_time, context.is_input_finished},
-                      context.stream,
-                      context.range_index,
-                      context.sending_node});
+  Evaluation evaluation = weigh_evidence(
+      {{index, context.bindings, context.peers, context.coverage, context.topology, context.node,
+        context.find_dialog_end, context.now, context.last_packet_time, context.is_input_finished},
+       context.stream,
+       context.range_index,
+       context.sending_node});
   const Verdict::Kind kind = evaluation.verdict.get_kind();
   if (kind != Verdict::Kind::kAttributed && (kind != Verdict::Kind::kUnknown || context.key.has_ssrc()))
     evaluation.evidence_streams = list_evidence_streams(context, index);

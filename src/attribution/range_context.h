@@ -1,6 +1,7 @@
 #pragma once
 
 #include "attribution/evidence_coverage.h"
+#include "attribution/former_port.h"
 #include "attribution/peer_table.h"
 #include "attribution/stream_history.h"
 
@@ -14,9 +15,14 @@ struct EvidenceSources {
   const EvidenceCoverage& coverage;
   const Topology& topology;
   const std::string& node;
+  const DialogEndFinder& find_dialog_end;
   Timestamp now = 0;
   Timestamp last_packet_time = 0;
   bool is_input_finished = false;
+
+  Timestamp find_last_use_time(const MediaBinding& binding) const {
+    return callcap::find_last_use_time(bindings, find_dialog_end, binding);
+  }
 };
 
 // The range under evaluation.

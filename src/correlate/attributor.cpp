@@ -7,6 +7,7 @@
 #include "attribution/dialog_route.h"
 #include "attribution/evidence_text.h"
 #include "attribution/hep_timing.h"
+#include "correlate/translated_bindings.h"
 #include "records/conversions.h"
 #include "signaling/leg_limits.h"
 
@@ -186,6 +187,9 @@ void trace_binding(const EngineState& state, const MediaBinding& binding) {
 
 void Attributor::add_binding(MediaBinding binding) {
   trace_binding(state_, binding);
+  binding.is_tapped = state_.topology->get_sites().empty();
+  if (std::optional<MediaBinding> translated = update_translated_binding(state_.bindings, binding))
+    add_binding(*std::move(translated));
   binding.call.reuse_time = find_reuse_time(state_, binding);
   const std::optional<MediaBinding> previous = state_.bindings.store_binding(binding, state_.now);
   const bool is_new = !previous;
@@ -558,10 +562,12 @@ bool Attributor::update_range(Stream& stream, size_t range_index, Duration age) 
     range.previous_owner =
         previous.verdict.is_attributed() ? previous.verdict.get_call().root : previous.previous_owner;
   }
+  for (MediaBinding& binding : derive_translated_bindings(state_, stream, range_index))
+    add_binding(std::move(binding));
   range.has_lost_evidence |= lacks_evidence_stream(state_.streams, range);
-  const EvidenceSources sources = {state_.streams,  state_.bindings,         state_.peers,
-                                   state_.coverage, *state_.topology,        state_.options.node,
-                                   state_.now,      state_.last_packet_time, is_input_finished_};
+  const EvidenceSources sources = {
+      state_.streams,      state_.bindings,        state_.peers, state_.coverage,         *state_.topology,
+      state_.options.node, state_.find_dialog_end, state_.now,   state_.last_packet_time, is_input_finished_};
   const std::string* sending_node =
       stream.is_received ? state_.find_remote_owner(stream.key.source.address, range.start) : nullptr;
   Evaluation evaluation = evaluate_range({sources, stream, range_index, sending_node});

@@ -57,7 +57,11 @@ EngineCore::EngineCore(EngineOptions options, const Topology& topology)
     : addresses_(options.node, topology),
       state_{.options = std::move(options), .topology = addresses_.take_changed_topology()},
       tracker_(make_tracker(state_)),
-      cutter_(make_fragment_options(state_.options), owners_, ledger_, pool_) {}
+      cutter_(make_fragment_options(state_.options), owners_, ledger_, pool_) {
+  state_.find_dialog_end = [this](const LegId& leg, Timestamp time) {
+    return tracker_->find_dialog_end(leg, time);
+  };
+}
 
 void EngineCore::update_options(const EngineOptions& options) {
   state_.options.linking = options.linking;

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "attribution/evidence_coverage.h"
+#include "attribution/former_port.h"
 #include "attribution/peer_table.h"
 #include "correlate/engine.h"
 #include "correlate/stream_table.h"
@@ -26,6 +27,7 @@ struct EngineState {
   BindingTable bindings;
   PeerTable peers;
   EvidenceCoverage coverage;
+  DialogEndFinder find_dialog_end;
   size_t deferred_byte_count = 0;
 
   EngineStatistics statistics;

@@ -71,9 +71,11 @@ void StreamSweeper::expire_evidence() {
 
 // A later evaluation without the binding could give a range to a competing call.
 bool StreamSweeper::is_binding_needed(const MediaBinding& binding) const {
+  const Timestamp last_use_time = find_last_use_time(state_.bindings, state_.find_dialog_end, binding);
+  if (last_use_time > state_.now - BindingTable::kRetention) return true;
   const TimeRange window = {
       binding.call_start - (binding.hep.is_copy ? signaling::kMaxHepDelay : kTimeTolerance),
-      binding.range.end + BindingTable::kRetention};
+      last_use_time + BindingTable::kRetention};
   const auto is_affected = [&](uint32_t index) {
     return std::ranges::any_of(state_.streams.get_slot(index).ranges, [&](const StreamRange& range) {
       return !range.verdict.is_attributed() && window.contains(range.start);

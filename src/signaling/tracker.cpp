@@ -485,6 +485,14 @@ void Tracker::add_media_bridge(const MediaBridge& bridge) {
   link_by_media_bridge(implementation_->get_state(), bridge);
 }
 
+Timestamp Tracker::find_dialog_end(const LegId& leg, Timestamp time) const {
+  const Leg* entry = implementation_->get_state().legs.find_leg(leg);
+  if (!entry || !entry->has_sip || entry->start > time ||
+      entry->acknowledgement == Acknowledgement::kBypassing)
+    return 0;
+  return entry->end == 0 ? kMaxTimestamp : entry->end;
+}
+
 std::vector<std::string> Tracker::list_media_nodes(const LegId& leg) {
   TrackerState& state = implementation_->get_state();
   const Leg* entry = state.legs.find_leg(leg);

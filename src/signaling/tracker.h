@@ -96,6 +96,9 @@ class Tracker {
   bool has_parentless_legs() const;
   // Links the later leg of `bridge` to the earlier one, or gives both a gap. A repetition has no effect.
   void add_media_bridge(const MediaBridge& bridge);
+  // Returns the end of the call that had `leg` at `time`: kMaxTimestamp while it is in progress, and 0 if
+  // this node is not in the route of its dialog.
+  Timestamp find_dialog_end(const LegId& leg, Timestamp time) const;
   // Returns the other nodes that own or owned a media address of `leg`.
   std::vector<std::string> list_media_nodes(const LegId& leg);
   // See Engine::report_isolation.
