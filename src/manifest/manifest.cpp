@@ -234,6 +234,9 @@ void add_related_calls(const Call& call, pb::Manifest& manifest) {
     pb::LinkRecord& related = *manifest.add_related_calls();
     related = record->link();
     related.set_relation(pb::LinkRecord::RELATED);
+    // Only another node knew the Call-ID. A lookup accepts this id in its place.
+    if (related.other_call_id().empty())
+      related.set_other_call_id(format_manifest_id({record->time(), from_proto(related.other())}));
   }
 }
 

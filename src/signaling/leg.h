@@ -251,7 +251,7 @@ struct LinkKey {
   bool is_time_uncertain =
       false;                   // The matching leg had ended, and another call may have had the value since.
   bool is_from_relay = false;  // The named Call-ID is that of the relay session with the leg's address.
-  uint64_t call_id_hash = 0;   // With kParentHeader: the value, hashed like LegId::call_id_hash.
+  uint64_t call_id_hash = 0;   // The Call-ID that it names, if any, hashed like LegId::call_id_hash.
 
   auto operator<=>(const LinkKey&) const = default;
   void serialize(auto& archive) {

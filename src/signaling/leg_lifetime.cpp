@@ -7,6 +7,7 @@
 #include "signaling/late_linking.h"
 #include "signaling/leg_records.h"
 #include "signaling/linking.h"
+#include "signaling/removed_parents.h"
 
 namespace callcap::signaling {
 namespace {
@@ -82,7 +83,7 @@ void remove_leg(TrackerState& state, Leg& leg, bool has_ended) {
   flush_leg(state, leg);
   abandon_bindings(state, leg);
   state.admission.set_leg_counted(leg, false);
-  if (leg.has_sip && leg.admission != Admission::kShed) state.removed_legs.add_leg(leg, state.now);
+  if (leg.has_sip && leg.admission != Admission::kShed) remember_removed_leg(state, leg);
   state.legs.erase_leg(leg.id);
 }
 

@@ -96,7 +96,10 @@ class KeyExtractor {
     if (index >= call_id.size() ||
         call_id.find_first_not_of("0123456789", index + suffix.size()) != std::string_view::npos)
       return;
-    keys_.parent_keys.push_back({kCallIdSuffix, state_.make_key(kCallId, call_id.substr(0, index))});
+    const std::string_view parent_call_id = call_id.substr(0, index);
+    keys_.parent_keys.push_back({.rule = kCallIdSuffix,
+                                 .key = state_.make_key(kCallId, parent_call_id),
+                                 .call_id_hash = hash_call_id(parent_call_id, state_.options.hash_key)});
   }
 
   void add_from_tag(std::string_view tag) {

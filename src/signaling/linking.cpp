@@ -11,6 +11,7 @@
 #include "signaling/outside_b2bua.h"
 #include "signaling/parent_search.h"
 #include "signaling/previous_calls.h"
+#include "signaling/removed_parents.h"
 
 namespace callcap::signaling {
 namespace {
@@ -386,7 +387,9 @@ void link_replacing_leg(TrackerState& state, NodeId sender, const pb::SignalingI
   Leg* replaced = find_named_dialog(state, item.replaced_dialog(), item.replacement_time() - kOrderingMargin);
   const LegId id = from_proto(item.replacing_leg());
   // A later call can have the LegId of the dialog.
-  if (!replaced || replaced->call_start > item.time() || replaced->id == id) return;
+  if (!replaced || replaced->call_start > item.time()) return link_to_removed_dialog(state, item);
+  if (replaced->id == id) return;
+  state.removed_legs.add_query();
   Leg* leg = state.open_leg(id);
   if (!leg || leg->has_sip) return;
   leg->last_signaling_time = state.now;

@@ -8,6 +8,7 @@
 #include "signaling/leg_records.h"
 #include "signaling/linking.h"
 #include "signaling/parent_search.h"
+#include "signaling/removed_parents.h"
 
 namespace callcap::signaling {
 namespace {
@@ -77,14 +78,13 @@ void apply_candidates(TrackerState& state, Leg& leg, const NamedLegs& candidates
     if (!std::exchange(parent.is_transit, true)) state.mark_changed(parent);
     return commit_leg(state, parent);
   }
-  constexpr std::string_view kMessage =
-      "a leg from outside the cluster names a Call-ID, but its numbers do not prove which call is its parent";
   for (Leg* candidate : candidates.legs) {
     if (candidate->admission != Admission::kShed)
-      publish_gap(state, *candidate, {send_time - kSecond, state.now + 1}, kUnlinkedLegReason, kMessage,
-                  leg.id);
+      publish_gap(state, *candidate, {send_time - kSecond, state.now + 1}, kUnlinkedLegReason,
+                  kUnprovedReturnMessage, leg.id);
+    publish_link(state, leg, *candidate, pb::LinkRecord::RELATED, get_rule_name(LinkRule::kParentHeader));
   }
-  publish_gap(state, leg, {send_time - kSecond, state.now + 1}, kUnlinkedLegReason, kMessage);
+  publish_gap(state, leg, {send_time - kSecond, state.now + 1}, kUnlinkedLegReason, kUnprovedReturnMessage);
 }
 
 }  // namespace
@@ -94,8 +94,10 @@ void link_returned_leg(TrackerState& state, Leg& leg, const SipEvent& event, con
   pb::ReturnedInvite invite;
   for (const LinkKey& key : keys.parent_keys) {
     if ((key.rule == LinkRule::kCallIdSuffix || key.rule == LinkRule::kParentHeader) && !key.is_placeholder &&
-        key.key != state.make_key(LinkRule::kCallId, leg.call_id))
+        key.key != state.make_key(LinkRule::kCallId, leg.call_id)) {
       invite.add_call_id_keys(key.key);
+      invite.add_call_id_hashes(key.call_id_hash);
+    }
   }
   if (invite.call_id_keys().empty()) return;
   *invite.mutable_leg() = to_proto(leg.id);
@@ -129,7 +131,8 @@ void link_remote_returned_leg(TrackerState& state, NodeId sender, const pb::Sign
   // A later call can have the Call-ID.
   std::erase_if(candidates.legs,
                 [&](const Leg* leg) { return leg->call_start > item.time() + kOrderingMargin; });
-  if (candidates.legs.empty()) return;
+  if (candidates.legs.empty()) return link_to_removed_parent(state, item);
+  state.removed_legs.add_query();
   Leg* leg = state.open_leg(from_proto(invite.leg()));
   if (!leg) return;
   if (!leg->has_sip) leg->last_signaling_time = state.now;

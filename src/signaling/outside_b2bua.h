@@ -6,6 +6,9 @@
 // A B2BUA without a sniffer can return a call to any node, in a leg that names the Call-ID of its parent.
 namespace callcap::signaling {
 
+inline constexpr std::string_view kUnprovedReturnMessage =
+    "a leg from outside the cluster names a Call-ID, but its numbers do not prove which call is its parent";
+
 // Handles the first INVITE of `leg`. Asks all other nodes if this one does not have the parent.
 void link_returned_leg(TrackerState& state, Leg& leg, const SipEvent& event, const InviteKeys& keys);
 

@@ -76,8 +76,8 @@ class Tracker::Implementation : public MessageSink {
     if (!item.channel_keys().empty()) return channels_.add_remote_channels(item);
     if (!item.relayed_addresses().empty()) return turn_.add_peer_item(state_.get_node_id(sender), item);
     evict_shed_legs(state_);
-    if (item.has_returned_invite()) return add_returned_invite(state_.get_node_id(sender), item);
-    if (item.has_replacing_leg()) return link_replacing_leg(state_, state_.get_node_id(sender), item);
+    if (item.has_returned_invite() || item.has_replacing_leg())
+      return add_remote_invite(state_.get_node_id(sender), item);
     const LegId id = from_proto(item.leg());
     Leg* reversed =
         item.has_reversed_leg() ? find_reversed_leg(id, from_proto(item.reversed_leg())) : nullptr;
@@ -160,11 +160,15 @@ class Tracker::Implementation : public MessageSink {
   };
 
   // A node that reads a backlog gets the item before the INVITE of the parent.
-  void add_returned_invite(NodeId sender, const pb::SignalingItem& item) {
+  void add_remote_invite(NodeId sender, const pb::SignalingItem& item) {
     constexpr size_t kMaxEarlyInviteCount = 100'000;
-    if (item.time() <= state_.now) return link_remote_returned_leg(state_, sender, item);
+    if (item.time() <= state_.now) return link_remote_invite(sender, item);
     if (early_invites_.size() >= kMaxEarlyInviteCount) return state_.add_loss({item.time(), item.time() + 1});
     early_invites_[item.time()].push_back({sender, item.SerializeAsString()});
+  }
+
+  void link_remote_invite(NodeId sender, const pb::SignalingItem& item) {
+    (item.has_replacing_leg() ? link_replacing_leg : link_remote_returned_leg)(state_, sender, item);
   }
 
   void link_early_invites() {
@@ -172,7 +176,7 @@ class Tracker::Implementation : public MessageSink {
       const auto entry = early_invites_.extract(early_invites_.begin());
       for (const EarlyInvite& invite : entry.mapped()) {
         if (pb::SignalingItem item; item.ParseFromString(invite.item))
-          link_remote_returned_leg(state_, invite.sender, item);
+          link_remote_invite(invite.sender, item);
       }
     }
   }
