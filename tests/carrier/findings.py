@@ -20,6 +20,7 @@ EXPECTED_KINDS = {
 MAX_LOST_PACKET_COUNT = 4
 # An endpoint that sends this late has an outage of its own, so its call has no defined findings.
 MAX_LATENESS_SECONDS = 0.5
+MIN_STALL_SECONDS = 0.2
 # These describe another call's stream, which does not keep a call's own audio from arriving.
 FOREIGN_STREAM_KINDS = {"foreign_stream", "foreign_stream_forwarded"}
 
@@ -59,10 +60,25 @@ def has_effective_fault(record):
     return affected_share < (0.6 if fault == "stops_sending" else 0.01) and other_share > 0.99
 
 
+def has_stall(recording, call, finding):
+    """Returns whether the RTP on the hop of `finding` pauses within a talkspurt."""
+    host, port = finding["destination"].split(":")
+    last_times = {}
+    for interface, offset, frame in recording.read_frames(call):
+        if frames.get_protocol_name(frame) == "rtp" and frames.get_destination(frame) == (host, int(port)):
+            time, key = recording.files[interface].get_time(offset), (interface, frame[50:54])
+            if time - last_times.get(key, time) >= MIN_STALL_SECONDS and not frame[43] & 0x80:
+                return True
+            last_times[key] = time
+    return False
+
+
 def is_confirmed(recording, call, finding):
     """Returns whether a finding is true although the call's conversation lost no audio."""
     if finding["kind"] == "relay_error":
         return call in recording.relay_sessions.calls_with_error
+    if finding["kind"] == "late_packets":
+        return has_stall(recording, call, finding)
     if finding["kind"] == "wrong_latch":
         host, port = finding["destination"].split(":")
         packets = [
