@@ -115,15 +115,15 @@ bool is_confirmed_by_counts(const CallMedia& call, const pb::HopObservation& obs
 }
 
 // True if the opposite direction passes through a relay at the destination of `hop`, and a tap sees both of
-// that relay's sides.
+// that relay's sides while `hop` runs.
 bool is_tapped_relay(const CallMedia& call, const pb::MediaHop& hop) {
   return std::ranges::any_of(call.hops, [&](const pb::MediaHop* output) {
     return output->source() == hop.destination() &&
            std::ranges::any_of(call.hops, [&](const pb::MediaHop* input) {
              return input->direction() == output->direction() && input->source() != output->source() &&
                     input->destination() != output->destination() &&
-                    call.is_sustained(
-                        get_total_duration(get_active_times(*input) & get_active_times(*output)));
+                    call.is_sustained(get_total_duration(get_active_times(*input) &
+                                                         get_active_times(*output) & get_active_times(hop)));
            });
   });
 }

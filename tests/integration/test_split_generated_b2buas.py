@@ -19,14 +19,9 @@ FEATURE_LISTS = [
 ]
 
 
-def mark_known_failure(request, is_failing, reason):
-    request.applymarker(pytest.mark.xfail(is_failing, reason=reason, raises=AssertionError, strict=True))
-
-
 @pytest.mark.parametrize("is_single_file", [False, True])
 @pytest.mark.parametrize("features", FEATURE_LISTS)
-def test_overlapping_calls_are_exact_and_have_no_finding(request, features, is_single_file):
-    mark_known_failure(request, "direct_media" in features and is_single_file, "direct media gives findings")
+def test_overlapping_calls_are_exact_and_have_no_finding(features, is_single_file):
     calls = [{"start_seconds": 0.13 * index, "talk_seconds": 12, "features": features.split() + variation}
              for index, variation in enumerate(2 * VARIATIONS)]
     scenario = {"concurrent_calls": 0, "clock_spread_ms": 80, "scripted_calls": calls}
