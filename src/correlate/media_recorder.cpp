@@ -349,6 +349,8 @@ inline void MediaRecorder::finish_packet(Stream& stream, const Observation& obse
     if (stream.scaled_jitter > 16 * kSuspiciousJitter &&
         state_.now / kClockCheckInterval != stream.last_time / kClockCheckInterval) [[unlikely]]
       check_jitter(stream, prefix, state_.now);
+  } else {
+    stream.rtp_statistics.add_repeated_timestamp();
   }
   stream.last_prefix = prefix;
 }

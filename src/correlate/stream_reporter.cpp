@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "correlate/stream_sweeper.h"
 #include "protocol/payload_format.h"
 #include "records/conversions.h"
 
@@ -243,6 +244,11 @@ void StreamReporter::report_range(const Stream& stream, size_t range_index) {
   if (range.descriptor.sdp_address.port != 0)
     record.set_sdp_address(encode_endpoint(range.descriptor.sdp_address));
   if (stream.key.kind == StreamKind::kRtp) {
+    const CallReference& call = range.verdict.get_call();
+    if (range.start > call.call_start + kStreamIdleTimeout)
+      record.set_first_sequence_number(static_cast<uint16_t>(range.first_prefix >> 32));
+    if (is_last && holds_address(call, stream.key))
+      record.set_last_sequence_number(static_cast<uint16_t>(stream.last_prefix >> 32));
     record.set_jitter(stream.scaled_jitter / 16);
     record.set_duplicate_packet_count(errors.duplicate_packet_count -
                                       range.start_errors.duplicate_packet_count);

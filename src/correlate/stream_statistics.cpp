@@ -5,6 +5,7 @@
 #include <set>
 
 #include "protocol/payload_format.h"
+#include "protocol/text.h"
 #include "records/conversions.h"
 #include "records/quality_windows.h"
 
@@ -69,6 +70,7 @@ void RtpStatistics::end_payload_run(uint8_t payload_type, uint32_t packet_count,
     use = payload_uses_.insert(payload_uses_.end(), {.payload_type = payload_type});
   }
   use->packet_count += packet_count - std::exchange(counted_packet_count_, packet_count);
+  use->repeated_timestamp_count += std::exchange(repeated_timestamp_count_, 0);
   use->last_time = time;
 }
 
@@ -105,10 +107,14 @@ void RtpStatistics::fill_record(std::string_view rtp_maps, bool is_sent, int64_t
   const bool has_later_pause = last_pause_time_ > range.start ||
                                (!interruptions_.empty() && interruptions_.back().range.start > range.start);
   bool ends_with_event = false;
-  std::tuple<bool, bool, uint32_t> best_rank;
+  std::tuple<bool, bool, bool, uint32_t> best_rank;
   std::set<std::string> codecs;
   for (const PayloadUse& use : payload_uses_) {
-    const PayloadFormat format = find_payload_format(rtp_maps, use.payload_type, is_sent);
+    PayloadFormat format = find_payload_format(rtp_maps, use.payload_type, is_sent);
+    // Redundancy (RFC 2198) can carry audio or DTMF events. Only the packets of an event share a timestamp.
+    if (text::equals_ignoring_case(format.codec, "red") &&
+        2 * use.repeated_timestamp_count > use.packet_count)
+      format.codec = "telephone-event";
     const bool is_in_range = use.last_time >= range.start;
     suppresses_silence |=
         format.is_comfort_noise() && (use.last_time > range.start || use.last_time >= range.end - 1);
@@ -120,7 +126,9 @@ void RtpStatistics::fill_record(std::string_view rtp_maps, bool is_sent, int64_t
     if (format.is_event() && is_in_range)
       record.set_event_packet_count(record.event_packet_count() + use.packet_count);
     ends_with_event |= format.is_event() && use.last_time >= range.end - 1;
-    const std::tuple rank(is_in_range, !format.is_comfort_noise() && !format.is_event(), use.packet_count);
+    // Comfort noise, unlike events, shows that the sender's audio works.
+    const std::tuple rank(is_in_range, !format.is_comfort_noise() && !format.is_event(), !format.is_event(),
+                          use.packet_count);
     if (is_in_range && std::get<1>(rank) && !format.codec.empty()) codecs.emplace(format.codec);
     if (rank <= best_rank) continue;
     best_rank = rank;

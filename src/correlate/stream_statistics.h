@@ -33,6 +33,7 @@ class RtpStatistics {
   void add_missing_packets(uint16_t sequence_number, uint32_t skipped_count);
   // A packet arrives that does not advance the sequence. Returns false if it is a duplicate.
   bool remove_missing_packet(uint16_t sequence_number);
+  void add_repeated_timestamp() { ++repeated_timestamp_count_; }
   // The stream stops using `payload_type`, whose last packet was its `packet_count`th, at `time`.
   void end_payload_run(uint8_t payload_type, uint32_t packet_count, Timestamp time);
   // Returns the tick duration of the standard clock rate at which `rtp_timestamp` advanced since an earlier
@@ -54,7 +55,7 @@ class RtpStatistics {
 
   void serialize(auto& archive) {
     archive(interruptions_, payload_uses_, counted_packet_count_, last_pause_time_, clock_time_,
-            clock_timestamp_, missing_end_, missing_bits_, windows_);
+            clock_timestamp_, missing_end_, missing_bits_, windows_, repeated_timestamp_count_);
   }
 
  private:
@@ -66,12 +67,14 @@ class RtpStatistics {
     Timestamp last_time = 0;
     uint32_t packet_count = 0;
     uint32_t payload_type = 0;
+    uint64_t repeated_timestamp_count = 0;
   };
 
   std::vector<Interruption> interruptions_;  // The longest ones, by start.
   absl::InlinedVector<PayloadUse, 1> payload_uses_;
-  uint32_t counted_packet_count_ = 0;  // In `payload_uses_`.
-  Timestamp last_pause_time_ = 0;      // The sender paused on purpose, as silence suppression does.
+  uint32_t counted_packet_count_ = 0;      // In `payload_uses_`.
+  uint32_t repeated_timestamp_count_ = 0;  // Not yet in `payload_uses_`.
+  Timestamp last_pause_time_ = 0;          // The sender paused on purpose, as silence suppression does.
   Timestamp clock_time_ = 0;
   uint32_t clock_timestamp_ = 0;
   uint16_t missing_end_ = 0;

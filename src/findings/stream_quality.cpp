@@ -133,14 +133,42 @@ int64_t count_packets_within(const pb::Manifest& manifest, const pb::Record& rec
   return count;
 }
 
-// Returns the sequence numbers that the interruptions of `record` skip although no audio was lost. Adds the
+using Interruptions = std::vector<pb::StreamRecord::Interruption>;
+
+// Returns the time between the previous record of the same stream and `record`, unless a gap can explain it.
+std::optional<pb::StreamRecord::Interruption> find_preceding_interruption(const pb::Manifest& manifest,
+                                                                          const pb::Record& record) {
+  const pb::StreamRecord& stream = record.stream();
+  if (!stream.has_first_sequence_number()) return std::nullopt;
+  const pb::StreamRecord* previous = nullptr;
+  for (const pb::Record& other_record : manifest.streams()) {
+    const pb::StreamRecord& other = other_record.stream();
+    if (other_record.node() == record.node() && is_same_sequence(record, other_record) &&
+        other.interface() == stream.interface() && other.range().start() < stream.range().start() &&
+        (!previous || other.range().end() > previous->range().end()))
+      previous = &other;
+  }
+  if (!previous || !previous->has_last_sequence_number() || previous->source() != stream.source() ||
+      previous->destination() != stream.destination())
+    return std::nullopt;
+  const TimeRange range = {previous->range().end() - 1, stream.range().start()};
+  if (range.is_empty() || !get_gap_times(manifest, record.node()).get_intersection(range).is_empty())
+    return std::nullopt;
+  pb::StreamRecord::Interruption interruption;
+  *interruption.mutable_range() = to_proto(range);
+  interruption.set_skipped_count(
+      static_cast<uint16_t>(stream.first_sequence_number() - previous->last_sequence_number() - 1));
+  return interruption;
+}
+
+// Returns the sequence numbers that the `interruptions` of `record` skip although no audio was lost. Adds the
 // others to `windows`.
 int64_t count_harmless_skips(const pb::Manifest& manifest, const pb::Record& record,
-                             QualityWindows& windows) {
+                             const Interruptions& interruptions, QualityWindows& windows) {
   // A sender follows an answer or a hold within this time.
   constexpr Duration kReactionTime = kSecond;
   const pb::StreamRecord& stream = record.stream();
-  if (stream.interruptions().empty()) return 0;
+  if (interruptions.empty()) return 0;
   RangeSet expected_times = get_talk_times(manifest);
   for (const pb::Record& other : manifest.streams()) {
     if (is_same_sequence(record, other)) expected_times.remove_ranges(get_active_times(other.stream()));
@@ -148,7 +176,7 @@ int64_t count_harmless_skips(const pb::Manifest& manifest, const pb::Record& rec
   const Duration packet_time = std::clamp<Duration>(
       get_total_duration(get_active_times(stream)) / stream.packet_count(), 1, 20 * kMillisecond);
   int64_t count = 0;
-  for (const pb::StreamRecord::Interruption& interruption : stream.interruptions()) {
+  for (const pb::StreamRecord::Interruption& interruption : interruptions) {
     const TimeRange range = from_proto(interruption.range());
     const Duration duration = range.end - range.start;
     const Duration excused = get_total_duration(expected_times.get_complement(range));
@@ -282,12 +310,16 @@ StreamQuality get_stream_quality(const pb::Manifest& manifest, const pb::Record&
   StreamQuality quality;
   if (statistics.protocol() != "rtp" || statistics.packet_count() == 0) return quality;
   if (!is_event_codec(statistics.codec())) quality.windows = decode_windows(statistics);
-  const uint64_t missing_count = is_event_codec(statistics.codec()) ? 0 : statistics.lost_packet_count();
+  Interruptions interruptions(statistics.interruptions().begin(), statistics.interruptions().end());
+  uint64_t missing_count = statistics.lost_packet_count();
+  if (const auto interruption = find_preceding_interruption(manifest, stream))
+    missing_count += interruptions.emplace_back(*interruption).skipped_count();
+  if (is_event_codec(statistics.codec())) missing_count = 0;
   const int64_t lost_count =
       missing_count == 0
           ? 0
           : static_cast<int64_t>(missing_count - estimate_uncaptured_count(manifest, stream)) -
-                count_harmless_skips(manifest, stream, quality.windows) -
+                count_harmless_skips(manifest, stream, interruptions, quality.windows) -
                 count_separated_packets(manifest, stream) - count_shared_sequence_events(manifest, stream) -
                 count_removed_events(manifest, stream);
   if (lost_count > 0) {

@@ -1,10 +1,11 @@
 """Choppy audio, and healthy calls whose RTP has holes, through `callcap split`."""
 
+import struct
 from datetime import datetime
 
 import pytest
 from capture_files import encode_pcap
-from synthetic_call import PCMU_SECTION, START_SECONDS, SyntheticCall
+from synthetic_call import PCMU_SECTION, START_SECONDS, Party, SyntheticCall
 from test_audio_findings import list_findings, make_call_with_callee_audio
 from test_split_cases import CASE_DIRECTORY, split_manifests
 
@@ -151,3 +152,65 @@ def test_other_name_of_a_codec_is_playable(name, expected_codec, tmp_path):
     call.caller.send_rtp(0, 2, payload_type=98)
     [hop] = call.split_capture(tmp_path)["media_path"]
     assert (hop["codec"], hop["is_playable"]) == (expected_codec, True)
+
+
+def make_call_with_digits(payload_type, payload_prefix=b""):
+    formats = "a=rtpmap:96 telephone-event/8000\r\na=rtpmap:97 red/8000"
+    call = SyntheticCall(20, "m=audio {} RTP/AVP 0 13 96 97\r\n" + formats)
+    call.callee.send_rtp(0, 20)
+    for index in range(72):
+        number, offset = divmod(index + 8, 8)
+        marked_type = payload_type | (offset == 0) << 7
+        header = struct.pack("!BBHII", 0x80, marked_type, 1002 + index, 50_000 + 16000 * number, 1)
+        event = struct.pack("!BBH", 5, 10, 160 * offset)
+        call.caller.send_datagram(2 * number + offset / 50, header + payload_prefix + event)
+    return call
+
+
+def test_redundant_events_are_no_audio(tmp_path):
+    manifest = make_call_with_digits(97, bytes([96])).split_capture(tmp_path)
+    assert list_findings(manifest) == [("one_way_audio", "caller_to_callee")]
+
+
+def test_redundant_audio_is_audio(tmp_path):
+    call = SyntheticCall(20, "m=audio {} RTP/AVP 0 97\r\na=rtpmap:97 red/8000")
+    for party in call.caller, call.callee:
+        party.send_rtp(0, 20, payload_type=97)
+    assert call.split_capture(tmp_path)["findings"] == []
+
+
+def test_party_with_only_comfort_noise_and_digits_has_nothing_to_say(tmp_path):
+    call = make_call_with_digits(96)
+    call.caller.send_rtp(0, 0.02, payload_type=13)
+    assert call.split_capture(tmp_path)["findings"] == []
+
+
+@pytest.mark.parametrize("is_signaled", [False, True])
+def test_packets_that_went_to_another_host_between_two_offers_are_no_loss(is_signaled, tmp_path):
+    call = SyntheticCall(30)
+    call.caller.send_rtp(0, 30, is_lost=lambda index: 50 <= index < 1000)
+    call.callee.send_rtp(0, 1)
+    call.callee.send_rtp(20, 30)
+    if is_signaled:
+        call.callee.encode_sdp = Party(call, "198.18.0.77", 30000, 3).encode_sdp
+        call.negotiate_media(1.1, 2, PCMU_SECTION, PCMU_SECTION)
+        del call.callee.encode_sdp
+        call.negotiate_media(19.9, 3, PCMU_SECTION, PCMU_SECTION)
+    # The other address is a node's too, so the media is not direct.
+    kinds = {kind for kind, _ in list_findings(call.split_capture(tmp_path, ["198.18.0.77"]))}
+    assert ("packet_loss" in kinds) != is_signaled
+
+
+@pytest.mark.parametrize("seconds", [10, 19, 100])
+@pytest.mark.parametrize("cause", ["loss", "hold", "pause"])
+def test_long_hole_in_a_stream_is_a_fault_only_if_packets_are_lost(cause, seconds, tmp_path):
+    end = 12 + seconds
+    call = make_call_with_callee_audio(end + 10)
+    call.caller.send_rtp(0, 12)
+    call.caller.sequence_number += 0 if cause == "pause" else 50 * seconds
+    call.caller.send_rtp(end, end + 10)
+    if cause == "hold":
+        call.negotiate_media(12, 2, PCMU_SECTION + "\r\na=recvonly", PCMU_SECTION + "\r\na=sendonly")
+        call.negotiate_media(end, 3, PCMU_SECTION, PCMU_SECTION)
+    expected_findings = [("one_way_audio", "caller_to_callee"), ("packet_loss", "caller_to_callee")]
+    assert list_findings(call.split_capture(tmp_path)) == expected_findings * (cause == "loss")
