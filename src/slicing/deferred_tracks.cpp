@@ -176,7 +176,7 @@ void DeferredTracks::resolve_retained_tracks(size_t byte_limit) {
       const bool is_old = slice.end + kMemoryRetention <= now_;
       if (can_store_packets(track)) unstored_size += track.get_byte_count();
       retain_track(std::move(track), summary);
-      if (lacks_memory || is_old || unstored_size > unstored_limit) store_last_track();
+      if (lacks_memory || is_old || unstored_size > unstored_limit) store_last_track(lacks_memory || is_old);
     }
   }
   auto next = retained_tracks_.begin();
@@ -191,7 +191,7 @@ void DeferredTracks::retain_track(DeferredTrack deferred, const OwnershipSummary
   retained_tracks_.push_back(std::move(deferred));
 }
 
-void DeferredTracks::store_last_track() {
+void DeferredTracks::store_last_track(bool is_overdue) {
   DeferredTrack& deferred = retained_tracks_.back();
   if (!can_store_packets(deferred)) return;
   const OwnershipSummary summary =
@@ -199,7 +199,8 @@ void DeferredTracks::store_last_track() {
   if (summary.range_count == 1 && deferred.emitted_ranges.empty()) {
     store_packets(deferred);
     free_packets(deferred);
-  } else {
+  } else if (is_overdue || !summary.has_unknown_candidate) {
+    // A part can be claimed only as a whole, and the binding of an unknown call can divide it.
     store_parts();
   }
 }

@@ -98,8 +98,9 @@ class DeferredTracks {
   void resolve_blocking_tracks();
   void resolve_retained_tracks(size_t byte_limit);
   void retain_track(DeferredTrack deferred, const OwnershipSummary& summary);
-  // Stores the packets of the last retained track, and frees their memory.
-  void store_last_track();
+  // Stores the packets of the last retained track, and frees their memory. Unless `is_overdue`, a track
+  // with several ranges waits for missing bindings.
+  void store_last_track(bool is_overdue);
   // Replaces the last retained track with a stored part for each of its ranges that has no owner.
   void store_parts();
   void claim_packets(const DeferredTrack& deferred, const CallReference& call);
