@@ -61,6 +61,14 @@ export class CallActions {
     return button;
   }
 
+  createRelatedDownloadButton() {
+    if (this.manifest.related_calls.length === 0) return false;
+    const button = createActionButton('Download with related calls', this.downloadError,
+      () => this.downloadDump({with_related: 'true'}));
+    button.title = 'One file with this call and the related calls, which may be of other people';
+    return button;
+  }
+
   /** @param {number} [hopNumber] Both parties if absent. */
   async playAudio(hopNumber) {
     const playNumber = ++this.playCount;

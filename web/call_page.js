@@ -90,7 +90,7 @@ function createSummary(actions) {
   const {manifest} = actions;
   return createHtml('div', {class: 'part'},
     createHeading(manifest,
-      [actions.createPlayButton(), actions.createDtmfButton(),
+      [actions.createPlayButton(), actions.createDtmfButton(), actions.createRelatedDownloadButton(),
         actions.createDownloadButton(true), actions.createDownloadButton(false)]),
     !actions.mayReadMedia && createHtml('p', {class: 'notice scope'},
       'Your token has scope “signaling”. The packet count is that of the whole call, but your download has no media, ' +

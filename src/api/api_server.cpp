@@ -28,6 +28,7 @@ constexpr char kSearchParameters[] =
     "min_mos "
     "max_mos min_loss max_loss page_size page_token";
 constexpr char kDumpParameters[] = "deduplicate signaling_only no_payload peer provisional";
+constexpr char kPcapngParameters[] = "deduplicate signaling_only no_payload peer provisional with_related";
 
 template <CallHandler kHandler>
 ApiResult handle_call(const ApiRequest& request) {
@@ -37,7 +38,7 @@ ApiResult handle_call(const ApiRequest& request) {
 constexpr Route kRoutes[] = {
     {"GET", "v1/calls", pb::Token::SIGNALING, search_calls, kSearchParameters},
     {"GET", "v1/calls/*", pb::Token::SIGNALING, handle_call<get_manifest>, "provisional"},
-    {"GET", "v1/calls/*/pcapng", pb::Token::SIGNALING, handle_call<download_dump>, kDumpParameters},
+    {"GET", "v1/calls/*/pcapng", pb::Token::SIGNALING, handle_call<download_dump>, kPcapngParameters},
     {"GET", "v1/calls/*/pcap", pb::Token::SIGNALING, handle_call<download_dump>, kDumpParameters},
     {"GET", "v1/calls/*/withheld.pcapng", pb::Token::MEDIA, handle_call<download_withheld_packets>,
      kDumpParameters},

@@ -7,6 +7,7 @@
 #include "api/call_reader.h"
 #include "api/handlers.h"
 #include "api/omitted_media.h"
+#include "api/related_calls.h"
 #include "base/time_units.h"
 #include "dump/dtmf_lister.h"
 #include "dump/dump_writer.h"
@@ -178,12 +179,33 @@ ApiResult download_dump(const ApiRequest& request, pb::Manifest manifest) {
   options.masks_keys = request.token.scope() < pb::Token::MEDIA;
   options.signaling_only |= options.masks_keys;
 
+  ASSIGN_OR_RETURN(const bool includes_related, request.http.get_flag("with_related"));
+  RelatedCalls related;
+  if (includes_related) {
+    if (options.peer) return absl::InvalidArgumentError("with_related does not apply to the file of a peer");
+    ASSIGN_OR_RETURN(related, look_up_related_calls(request.backend, manifest));
+    ASSIGN_OR_RETURN(const bool allows_provisional, request.http.get_flag("provisional"));
+    const pb::Manifest* unsealed = related.find_unsealed_call();
+    if (unsealed && !allows_provisional) return report_unsealed_related_call(*unsealed);
+    options.is_provisional |= unsealed != nullptr;
+  }
+
   // Classic pcap has no comment, so its name is the only mark of a partial file.
-  std::string mark = options.peer || options.omits_payload ? "partial" : "";
-  if (options.is_provisional) mark += mark.empty() ? "provisional" : ".provisional";
+  std::vector<std::string> marks;
+  if (options.peer || options.omits_payload) marks.emplace_back("partial");
+  if (includes_related) marks.emplace_back("related");
+  if (options.is_provisional) marks.emplace_back("provisional");
+  const std::string mark = absl::StrJoin(marks, ".");
+  if (includes_related) options.label = merge_related_calls(related, manifest);
+  for (const pb::Manifest& call : related.manifests)
+    RETURN_IF_ERROR(request.write_audit_entry("fetch_related", call.id()));
   HttpResponse response =
       make_file_response(manifest, mark.empty() ? extension : mark + '.' + extension,
                          is_pcap ? "application/vnd.tcpdump.pcap" : "application/x-pcapng");
+  if (includes_related) {
+    response.headers["Callcap-Related-Count"] = std::to_string(related.manifests.size());
+    response.headers["Callcap-Omitted-Related-Count"] = std::to_string(related.omissions.size());
+  }
   response.headers["Callcap-Content"] = !mark.empty() ? mark : options.signaling_only ? "signaling" : "all";
   if (options.masks_keys || options.omits_payload) response.headers["Callcap-Masked"] = "true";
   if (options.signaling_only) {

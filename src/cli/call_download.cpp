@@ -40,7 +40,8 @@ void print_gaps(const ApiClient& client, ApiResponse& download) {
   const StatusOr<ApiResponse> response =
       client.download_body(make_call_target(download.headers["callcap-id"]), nullptr);
   const Json manifest = response.ok() ? Json::parse(response->body, nullptr, false) : Json();
-  if (get_text(manifest, "revision") != download.headers["callcap-revision"]) {
+  if (get_text(manifest, "revision") != download.headers["callcap-revision"] ||
+      download.headers.contains("callcap-related-count")) {
     fmt::print(stderr, "Gap count: {}. The pcapng section comment lists the gaps.\n",
                make_printable(download.headers["callcap-gap-count"]));
     return;
@@ -55,7 +56,8 @@ StatusOr<int> finish_download(const ApiClient& client, const DownloadOptions& op
   const std::string content = response.headers["callcap-content"];
   const bool is_partial = content.starts_with("partial");
   const bool is_provisional = content.ends_with("provisional");
-  const bool is_marked = is_partial || is_provisional;
+  const bool has_related = response.headers.contains("callcap-related-count");
+  const bool is_marked = is_partial || is_provisional || has_related;
   ASSIGN_OR_RETURN(const std::string path, file.commit_file(make_file_stem(response.headers["callcap-id"]) +
                                                             (is_marked ? '.' + content : "") + '.' + format));
   if (options.output != "-") fmt::print(stderr, "Wrote {} ({})\n", path, format_byte_count(file.get_size()));
@@ -68,6 +70,11 @@ StatusOr<int> finish_download(const ApiClient& client, const DownloadOptions& op
                make_printable(addresses));
   }
   if (is_provisional) fmt::print(stderr, "The file is provisional: the call is not yet sealed.\n");
+  if (has_related) {
+    fmt::print(stderr, "The file is not the dump of one call. Related calls in it: {}. Omitted: {}.\n",
+               make_printable(response.headers["callcap-related-count"]),
+               make_printable(response.headers["callcap-omitted-related-count"]));
+  }
   if (content == "withheld")
     fmt::print(stderr,
                "The file is not the dump. It holds withheld packets, which may belong to other calls.\n");
@@ -94,6 +101,7 @@ QueryParameters ContentOptions::make_parameters() const {
           {"signaling_only", fmt::to_string(is_signaling_only)},
           {"no_payload", fmt::to_string(omits_payload)},
           {"peer", peer},
+          {"with_related", includes_related ? "true" : ""},
           {"provisional", fmt::to_string(is_provisional)}};
 }
 

@@ -25,8 +25,9 @@ struct ContentOptions {
   bool deduplicates = false;
   bool is_signaling_only = false;
   bool omits_payload = false;
-  std::string peer;  // This field and the next are not set by add_options.
+  std::string peer;  // This field and the next two are not set by add_options.
   bool is_provisional = false;
+  bool includes_related = false;
 
   void add_options(CLI::App& command);
   QueryParameters make_parameters() const;

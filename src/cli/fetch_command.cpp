@@ -1,3 +1,5 @@
+#include <fmt/core.h>
+
 #include "cli/call_download.h"
 #include "cli/client_command.h"
 #include "cli/commands.h"
@@ -24,14 +26,19 @@ void add_fetch_command(CommandLine& command_line) {
       .add_flag("--withheld", options->is_withheld,
                 "Instead of the dump, write the packets that were withheld from it (pcapng only)")
       ->excludes("--signaling-only", "--no-payload", "--peer", "--provisional");
+  command
+      .add_flag("--with-related", options->content.includes_related,
+                "Add the packets of the related calls, and label the file as no dump (pcapng only)")
+      ->excludes("--peer", "--withheld");
   command.footer(
       "Exit codes: 0 sealed, 1 unavailable or other error, 2 invalid arguments, 3 not yet sealed, 4 not "
       "found,\n"
       "5 not captured, 6 multiple matches.\n\nExample: callcap fetch CALL_ID -o - | wireshark -k -i -");
   set_client_action(command_line, command, [options](const ApiClient& client) -> StatusOr<int> {
-    if (options->is_withheld && options->content.format != "pcapng")
+    if ((options->is_withheld || options->content.includes_related) && options->content.format != "pcapng")
       return report_argument_error(absl::InvalidArgumentError(
-          "--withheld needs --format pcapng, whose comment marks the file as no dump"));
+          fmt::format("{} needs --format pcapng, whose comment marks the file as no dump",
+                      options->is_withheld ? "--withheld" : "--with-related")));
     return download_file(client, *options, options->is_withheld ? "withheld.pcapng" : options->content.format,
                          options->content.make_parameters());
   });

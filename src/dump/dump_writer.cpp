@@ -59,7 +59,7 @@ std::string describe_withheld_file(const pb::Manifest& manifest) {
 }
 
 std::string make_section_comment(const pb::Manifest& manifest, const DumpOptions& options) {
-  std::string comment = fmt::format("Call: {}\n", make_printable(manifest.id()));
+  std::string comment = fmt::format("{}Call: {}\n", options.label, make_printable(manifest.id()));
   if (options.is_withheld) comment.insert(0, describe_withheld_file(manifest));
   for (const pb::ManifestLeg& leg : manifest.legs()) {
     if (!options.peer) comment += fmt::format("Leg: {}\n", make_printable(leg.state().call_id()));

@@ -1,0 +1,82 @@
+#include "unit/api/api_fixture.h"
+
+namespace callcap::test {
+namespace {
+
+using testing::HasSubstr;
+
+class RelatedCallsTest : public ApiTest {
+ protected:
+  // Returns the number of its packets. Each call has a slice of its own, because test fragments share a leg.
+  size_t add_numbered_call(uint64_t number, const std::string& call_id, uint64_t leg) {
+    TestCall call("call" + std::to_string(number), call_id);
+    *call.manifest.mutable_legs(0)->mutable_id() = to_proto(LegId{leg, leg});
+    for (uint8_t host = 1; host < 8; ++host) call.clock_errors[host] = number * kSliceDuration;
+    return parse_pcapng(add_call(call)).packets.size();
+  }
+
+  void relate_call(const std::string& call_id, uint64_t leg) {
+    pb::LinkRecord& link = *index.calls[0].add_related_calls();
+    link.set_other_call_id(call_id);
+    *link.mutable_other() = to_proto(LegId{leg, leg});
+  }
+
+  const size_t packet_count = add_numbered_call(1, "a", 1);
+  const std::string target = "/v1/calls/call1/pcapng?with_related=true";
+};
+
+TEST_F(RelatedCallsTest, FileHasTheRelatedCallsAndNoOther) {
+  add_numbered_call(2, "b", 2);
+  add_numbered_call(3, "b", 3);
+  relate_call("b", 2);
+  relate_call("deleted", 4);
+  const auto response = send_request("GET", target);
+  EXPECT_EQ(parse_pcapng(response.body).packets.size(), 2 * packet_count);
+  EXPECT_THAT(response.body, HasSubstr("not the dump of one call"));
+  EXPECT_THAT(response.body, HasSubstr("Related call: call2\nRelated leg: b\nOmitted related call: deleted ("));
+  EXPECT_THAT(response.headers.at("content-disposition"), HasSubstr("call1.related.pcapng"));
+  EXPECT_EQ(response.headers.at("callcap-omitted-related-count"), "1");
+  const Json entries = request_json("/v1/audit")["entries"];
+  EXPECT_EQ(std::ranges::count_if(entries,
+                                  [](const Json& entry) {
+                                    return entry["action"] == "fetch_related" && entry["subject"] == "call2";
+                                  }),
+            1);
+  EXPECT_EQ(parse_pcapng(send_request("GET", "/v1/calls/call1/pcapng").body).packets.size(), packet_count);
+}
+
+TEST_F(RelatedCallsTest, DeletedCallIsNotReplacedByALaterOneWithItsLeg) {
+  add_numbered_call(2, "b", 2);
+  index.calls[0].set_end(kCallStart + kSecond);
+  index.calls[1].set_start(kCallStart + 10 * kMinute);
+  relate_call("b", 2);
+  EXPECT_EQ(parse_pcapng(send_request("GET", target).body).packets.size(), packet_count);
+}
+
+TEST_F(RelatedCallsTest, UnsealedRelatedCallNeedsAProvisionalFile) {
+  add_numbered_call(2, "b", 2);
+  relate_call("b", 2);
+  index.calls[1].set_state(pb::Manifest::NOT_YET_SEALED);
+  EXPECT_EQ(request_json(target, 409)["state"], "not_yet_sealed");
+  EXPECT_EQ(send_request("GET", target + "&provisional=true").headers.at("callcap-content"),
+            "related.provisional");
+}
+
+TEST_F(RelatedCallsTest, ScopeSignalingGetsNoMediaOfRelatedCalls) {
+  add_numbered_call(2, "b", 2);
+  relate_call("b", 2);
+  const std::string token = request_json("/v1/tokens/ana?scope=signaling", 200, "POST")["token"];
+  const size_t signaling_count =
+      parse_pcapng(send_request("GET", "/v1/calls/call1/pcapng", token).body).packets.size();
+  EXPECT_LT(signaling_count, packet_count);
+  EXPECT_EQ(parse_pcapng(send_request("GET", target, token).body).packets.size(), 2 * signaling_count);
+}
+
+TEST_F(RelatedCallsTest, FilesWithoutALabelAreRefused) {
+  request_json(target + "&peer=198.18.0.1", 400);
+  request_json("/v1/calls/call1/pcap?with_related=true", 400);
+  request_json("/v1/calls/call1/withheld.pcapng?with_related=true", 400);
+}
+
+}  // namespace
+}  // namespace callcap::test
