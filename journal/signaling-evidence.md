@@ -62,6 +62,6 @@ ordinary call of the second kind, on which "no gap" must keep its meaning.
 
 | Limit | First execution | Second execution |
 |---|---|---|
-| A B2BUA that leaves no link gives two calls | It receives call A, and continues it with a new Call-ID, tags, SDP and numbers, and with transcoded media | It answers A with an announcement, and places an unrelated call at the same time, with the same bytes |
+| A B2BUA that leaves no link gives two calls | It receives call A, and continues it with a new Call-ID, tags, SDP and numbers, and with media of which it [copies nothing](media-links.md) | It answers A with an announcement, and places an unrelated call at the same time, with the same bytes |
 | A TLS hop on another port than 5061, without a header or relay evidence, has no gap | A B2BUA continues a plain call over TLS | A gateway ends the call, after an HTTPS routing query of the same size. Ciphertext does not distinguish them |
 | With an equal Call-ID and both tags equal, a late request belongs to the new call | A request of the first call is delayed until the second is answered | The same bytes are sent for the second call. The receiver, too, applies them to it |

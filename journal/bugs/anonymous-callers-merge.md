@@ -13,3 +13,5 @@ trunk-0042`. One dump had both calls. The fix of anonymous-caller-splits-b2bua c
 
 **Cost.** An anonymous call whose callee is rewritten after over 0.5 s gives two dumps with gaps, as one with both numbers
 rewritten does.
+
+**Replaced.** A forwarded outcome links nothing any more. Such legs need `link-header` or copied media (../link-evidence.md).

@@ -11,3 +11,5 @@ Found before release 0.4.0 by a model, whose role was not recorded.
 **Test.** `test_abandoned_attempt_joins_the_call` with the status 0.
 
 **Cost.** None measured.
+
+**Replaced.** A forwarded outcome links nothing any more. Such legs need `link-header` or copied media (../link-evidence.md).

@@ -18,3 +18,5 @@ test_split_dialogs.py.
 
 **Cost.** Such legs are two calls with gaps until the answer or the end, also where they were linked at once before. Each is
 admitted separately until then.
+
+**Replaced.** A forwarded outcome links nothing any more. Such legs need `link-header` or copied media (../link-evidence.md).

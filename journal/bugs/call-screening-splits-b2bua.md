@@ -12,3 +12,5 @@ dump, with gaps.
 **Test.** The split case `call-screening-splits-b2bua`.
 
 **Cost.** None measured.
+
+**Replaced.** A forwarded outcome links nothing any more. Such legs need `link-header` or copied media (../link-evidence.md).

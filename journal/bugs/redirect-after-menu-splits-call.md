@@ -11,3 +11,5 @@ Found by the clients tester, a model, before release 0.4.0.
 **Test.** `test_abandoned_attempt_after_a_menu_joins_the_call`.
 
 **Cost.** None measured.
+
+**Replaced.** A forwarded outcome links nothing any more. Such legs need `link-header` or copied media (../link-evidence.md).

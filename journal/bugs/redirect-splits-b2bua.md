@@ -12,3 +12,5 @@ Both dumps had `ambiguous` gaps.
 **Test.** `test_abandoned_attempt_joins_the_call` in test_split_dialogs.py.
 
 **Cost.** An unrelated failed call is merged if it has the same constant and a number of a linked leg, and matches these times.
+
+**Replaced.** A forwarded outcome links nothing any more. Such legs need `link-header` or copied media (../link-evidence.md).
