@@ -28,7 +28,8 @@ pb::Manifest* select_call(std::vector<pb::Manifest>& calls, const pb::LinkRecord
       return from_proto(leg.id()) == from_proto(link.other());
     });
   });
-  const auto nearest = std::ranges::min_element(calls, {}, std::bind_front(get_distance, std::cref(manifest)));
+  const auto nearest =
+      std::ranges::min_element(calls, {}, std::bind_front(get_distance, std::cref(manifest)));
   // The call may be deleted, while another with its leg remains.
   return nearest != calls.end() && get_distance(manifest, *nearest) <= kMinute ? &*nearest : nullptr;
 }
@@ -64,7 +65,8 @@ StatusOr<RelatedCalls> look_up_related_calls(ApiBackend& backend, const pb::Mani
 }
 
 std::string merge_related_calls(const RelatedCalls& related, pb::Manifest& manifest) {
-  std::string label = "With related calls: this file is not the dump of one call. It lists the gaps of all.\n";
+  std::string label =
+      "With related calls: this file is not the dump of one call. It lists the gaps of all.\n";
   for (const pb::Manifest& call : related.manifests) {
     label += fmt::format("Related call: {}\n", make_printable(call.id()));
     for (const pb::ManifestLeg& leg : call.legs())

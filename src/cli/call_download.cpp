@@ -97,12 +97,10 @@ void ContentOptions::add_options(CLI::App& command) {
 }
 
 QueryParameters ContentOptions::make_parameters() const {
-  return {{"deduplicate", fmt::to_string(deduplicates)},
-          {"signaling_only", fmt::to_string(is_signaling_only)},
-          {"no_payload", fmt::to_string(omits_payload)},
-          {"peer", peer},
-          {"with_related", includes_related ? "true" : ""},
-          {"provisional", fmt::to_string(is_provisional)}};
+  return {
+      {"deduplicate", fmt::to_string(deduplicates)},    {"signaling_only", fmt::to_string(is_signaling_only)},
+      {"no_payload", fmt::to_string(omits_payload)},    {"peer", peer},
+      {"with_related", includes_related ? "true" : ""}, {"provisional", fmt::to_string(is_provisional)}};
 }
 
 StatusOr<int> download_file(const ApiClient& client, const DownloadOptions& options,

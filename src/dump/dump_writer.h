@@ -21,7 +21,7 @@ struct DumpOptions {
   std::optional<IpPrefix> peer;  // Keeps only its packets, and names no node or leg.
   bool is_provisional = false;
   bool is_withheld = false;  // The manifest's fragments are withheld packets, and the file states that.
-  std::string label;  // Whole lines, which begin the section comment.
+  std::string label;         // Whole lines, which begin the section comment.
 };
 
 // Merges a call's fragments into one capture file in causal order, with memory bounded by a few slices. The

@@ -63,4 +63,5 @@ def test_command_and_page_write_related_legs_into_one_file(cluster, browser, tmp
 
     open_sealed_call(cluster, browser, "silent-in")
     browser.wait_for_element("button", "Download with related calls").click()
-    assert wait_for_file(browser, tmp_path, "*.related.pcapng").read_bytes() == (tmp_path / "file").read_bytes()
+    path = wait_for_file(browser, tmp_path, "*.related.pcapng")
+    assert path.read_bytes() == (tmp_path / "file").read_bytes()

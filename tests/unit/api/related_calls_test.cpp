@@ -33,7 +33,8 @@ TEST_F(RelatedCallsTest, FileHasTheRelatedCallsAndNoOther) {
   const auto response = send_request("GET", target);
   EXPECT_EQ(parse_pcapng(response.body).packets.size(), 2 * packet_count);
   EXPECT_THAT(response.body, HasSubstr("not the dump of one call"));
-  EXPECT_THAT(response.body, HasSubstr("Related call: call2\nRelated leg: b\nOmitted related call: deleted ("));
+  EXPECT_THAT(response.body,
+              HasSubstr("Related call: call2\nRelated leg: b\nOmitted related call: deleted ("));
   EXPECT_THAT(response.headers.at("content-disposition"), HasSubstr("call1.related.pcapng"));
   EXPECT_EQ(response.headers.at("callcap-omitted-related-count"), "1");
   const Json entries = request_json("/v1/audit")["entries"];
