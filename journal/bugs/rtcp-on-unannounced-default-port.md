@@ -15,3 +15,7 @@ this took the early RTCP of a second call with `a=rtcp-mux` on the next ports, w
 `test_early_rtcp_stays_out_of_the_call_on_the_ports_below`.
 
 **Cost.** Such early RTCP gives the call on the ports below a needless gap.
+
+**A second form gave foreign packets.** If another call had announced that port, as its RTCP port on a shared RTP port or as its own port with `a=rtcp-mux`,
+a report from the same host went to that call. The call on the port below is now a candidate there too, also while it has no RTP
+(`test_rtcp_on_the_default_port_stays_out_of_the_call_that_announced_it`).

@@ -11,6 +11,6 @@
 - **Tests.** `test_split_shared_port.py`. None of the tester's combinations and mixes has a foreign packet or a silent loss now.
 - **Cost.** Such a stream can stay withheld until its call ends. In the 288 combinations, the packets in gaps fell from 60,885 to 49,176.
 - **Open.** A stream stays withheld if no message of its call names its host, or if parties behind one NAT start and stop together. The ICE user name would identify it where ICE is used, but bindings
-  do not carry it. `test_stream_from_a_host_in_no_message_of_its_call_is_complete` expects that failure. About 3% of the random mixes
-  still have a false `foreign_stream`, where two calls overlap too briefly to show that the port is shared;
-  `test_last_packets_of_a_call_are_no_foreign_stream_of_the_next` expects that failure.
+  do not carry it. `test_stream_from_a_host_in_no_message_of_its_call_is_complete` expects that failure.
+- **False `foreign_stream`.** Two calls can overlap too briefly to show that the port is shared. A stream that stops with its own call is now
+  no finding of a call that announced the port before that end (`test_last_packets_of_a_call_are_no_foreign_stream_of_the_next`).

@@ -45,7 +45,7 @@ Endpoint get_tapped_port(const MediaBinding& binding) {
 }
 
 auto get_indexed_fields(const MediaBinding& binding) {
-  return std::tie(binding.call.leg, binding.call.root, binding.local, binding.local_rtcp);
+  return std::tie(binding.call.leg, binding.call.root, binding.local, binding.local_rtcp, binding.is_tapped);
 }
 
 }  // namespace

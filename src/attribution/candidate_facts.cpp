@@ -549,6 +549,19 @@ bool CandidateInspector::precedes_answer(bool has_stopped) const {
   });
 }
 
+// True if the call's SDP names the socket of the sender: by its address or, behind a NAT, by the one that the
+// sender's previous call announced. Another socket can keep sending for any time.
+bool CandidateInspector::announces_sender() const {
+  const MediaBinding& binding = get_binding();
+  return address_ == AddressMatch::kBoth ||
+         std::ranges::any_of(context_.bindings.list_pair_bindings(binding.local, binding.peer),
+                             [&](const MediaBinding* other) {
+                               return other->call.has_leg(context_.range.previous_owner) &&
+                                      other->range.start < binding.call_start &&
+                                      other->is_peer_host(get_remote().address);
+                             });
+}
+
 bool CandidateInspector::lasts_with_call(Timing timing, bool has_stopped) const {
   const TimeRange& hold = get_binding().range;
   if (!context_.is_rtp())
@@ -561,7 +574,8 @@ bool CandidateInspector::lasts_with_call(Timing timing, bool has_stopped) const 
   if (timing == Timing::kBeforeCall) {
     const Timestamp takeover_time = get_takeover_time();
     return context_.start >= takeover_time && context_.coverage.covers_binding(get_binding(), hold) &&
-           (stops_with_call || (reaches_end && context_.run_end > takeover_time + kMaxStaleTime));
+           (stops_with_call ||
+            (reaches_end && context_.run_end > takeover_time + kMaxStaleTime && announces_sender()));
   }
   if (timing == Timing::kStartUnobserved) {
     const auto stops_with_binding = [&](const BindingMatch& match) {

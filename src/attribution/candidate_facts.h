@@ -41,6 +41,7 @@ class CandidateInspector {
   bool starts_at_announcement() const;
   bool is_uncontested_late_stream(Timing timing) const;
   bool precedes_answer(bool has_stopped) const;
+  bool announces_sender() const;
   bool lasts_with_call(Timing timing, bool has_stopped) const;
 
   const RangeContext& context_;

@@ -165,6 +165,23 @@ bool is_fallback_candidate(SourceKind source, const Facts& call, std::span<const
          !is_copy_of_other_call(source, call);
 }
 
+// Rule 6: the evidence that may decide against another call, `other`, that had an address of the range.
+bool is_disproved(SourceKind source, const Facts& owner, const Facts& other) {
+  const bool has_other_party = has_weaker_address(other, AddressMatch::kOffer);
+  const bool has_lost_port = has_released_address(other) || other.address == AddressMatch::kNone;
+  if (is_copy_of_other_call(source, other)) return true;
+  if (owner.lineage == Lineage::kOwner && (has_lost_port || has_other_party || is_second_stream(other) ||
+                                           other.lifetime == Lifetime::kPrecedesAnswer))
+    return true;
+  if (is_expected_stream(owner) && (has_lost_port || has_other_party || other.timing == Timing::kBeforeCall))
+    return true;
+  if ((is_holder(owner) || has_lost_port) && owner.address == AddressMatch::kBoth &&
+      has_weaker_address(other, AddressMatch::kBoth))
+    return true;
+  return (has_lost_port && has_other_party) ||
+         (lasts_with_call(owner) && other.lifetime != Lifetime::kUnknown && !lasts_with_call(other));
+}
+
 }  // namespace
 
 Decision decide_owner(const RangeEvidence& evidence) {
@@ -190,8 +207,14 @@ Decision decide_owner(const RangeEvidence& evidence) {
   };
   if (std::ranges::none_of(decision.remaining_indexes, explains_range)) return decision;
   decision.fallback_indexes.clear();
-  if (decision.remaining_indexes.size() == 1)
-    decision.owner = ProvenOwner(evidence.candidates[decision.remaining_indexes.front()]);
+  if (decision.remaining_indexes.size() > 1) return decision;
+  const Candidate& owner = evidence.candidates[decision.remaining_indexes.front()];
+  for (uint32_t index = 0; index < evidence.candidates.size(); ++index) {
+    const Candidate& other = evidence.candidates[index];
+    if (&other != &owner && !is_disproved(evidence.source, owner.facts, other.facts))
+      decision.fallback_indexes.push_back(index);
+  }
+  if (decision.fallback_indexes.empty()) decision.owner = ProvenOwner(owner);
   return decision;
 }
 

@@ -109,8 +109,8 @@ class ProvenOwner {
 
 struct Decision {
   absl::InlinedVector<uint32_t, 4> remaining_indexes;  // Of the candidates that no rule eliminated.
-  // Of the eliminated candidates that are no less likely than the unknown call, if that remains. They get a
-  // gap like the remaining ones.
+  // Of the eliminated candidates that are no less likely than the unknown call, if that remains, or that no
+  // sufficient evidence excludes. They get a gap like the remaining ones.
   absl::InlinedVector<uint32_t, 4> fallback_indexes;
   std::optional<ProvenOwner> owner;
 };

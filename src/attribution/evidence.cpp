@@ -207,6 +207,18 @@ void split_reverse_streams(const RangeContext& context, const BindingMatches& ma
   }
 }
 
+// True if all calls of `matches` have ended, and a proxy of another site can have given their port to the
+// next one. This node awaits no watermark from such a proxy, and does not see the signaling of that port
+// itself.
+bool may_follow_remote_offer(const RangeContext& context, const BindingMatches& matches) {
+  const auto is_local_or_current = [](const BindingMatch& match) {
+    return match.binding->sender.empty() || match.is_current();
+  };
+  if (matches.empty() || std::ranges::any_of(matches, is_local_or_current)) return false;
+  const auto& sites = context.topology.get_sites();
+  return std::ranges::any_of(sites, [&](const auto& entry) { return entry.second != sites.begin()->second; });
+}
+
 Completeness find_completeness(const RangeContext& context, const BindingMatches& matches,
                                const RangeSource& source) {
   // A proxy that has sent no binding recently is not known to be silent.
@@ -224,7 +236,8 @@ Completeness find_completeness(const RangeContext& context, const BindingMatches
       if (match.phase == BindingMatch::Phase::kEnded) start = std::min(start, match.binding->range.start);
     }
   }
-  if (context.coverage.has_all_bindings({start, context.start + kTimeTolerance}))
+  if (context.coverage.has_all_bindings({start, context.start + kTimeTolerance}) &&
+      (source.exists() || !may_follow_remote_offer(context, matches)))
     return Completeness::kAllBindings;
   return source.exists() && source.identifies_sender ? Completeness::kNoSignOfOtherCall
                                                      : Completeness::kUnknown;

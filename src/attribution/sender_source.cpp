@@ -84,30 +84,38 @@ RangeSource find_related_source(const RangeContext& context, const BindingMatche
   return running.exists() ? running : stopped;
 }
 
-// Some parties use the default RTCP port despite "a=rtcp" or "a=rtcp-mux", with any SSRC. The RTP on the port
-// below gives only a candidate, because the report can be of a call whose SDP has not named the port yet.
-RangeSource find_default_port_source(const RangeContext& context) {
+// Some parties use the default RTCP port despite "a=rtcp" or "a=rtcp-mux", with any SSRC. The call on the
+// port below is only a candidate, because the report can be of a call that has the port, or will announce it.
+RangeSource find_default_port_source(const RangeContext& context, const BindingMatches& matches) {
   RangeSource source;
   const Endpoint& local = context.stream.get_local_endpoint();
   const Endpoint& remote = context.stream.get_remote_endpoint();
   const Endpoint rtp_local{local.address, static_cast<uint16_t>(local.port - 1)};
-  if (context.streams.count_streams(rtp_local) > kMaxUnsharedCount) return source;
-  const auto has_other_rtcp_address = [&](const MediaBinding* binding) {
-    return binding->local == rtp_local && binding->local_rtcp != local;
+  const auto bindings = context.bindings.find_bindings(rtp_local);
+  const auto is_rtp_of_flow = [&](const StreamHistory* other) {
+    return other->key.kind == StreamKind::kRtp && other->key.has_same_addresses(context.key);
   };
-  for (const StreamHistory* rtp : context.streams.list_streams(rtp_local)) {
-    if (rtp->key.kind != StreamKind::kRtp || rtp->get_local_endpoint() != rtp_local ||
-        rtp->get_remote_endpoint().address != remote.address ||
-        !TimeRange{rtp->first_time - kSecond, rtp->last_time + kSecond}.contains(context.start))
+  if (bindings.size() > kMaxUnsharedCount || has_current_pair(matches) ||
+      std::ranges::any_of(context.list_flow_streams(), is_rtp_of_flow))
+    return source;
+  for (const MediaBinding* binding : bindings) {
+    const auto has_port = [&](const BindingMatch& match) {
+      return match.is_current() && match.has_local_address() &&
+             match.binding->call.is_same_call(binding->call);
+    };
+    if (binding->local != rtp_local || binding->local_rtcp == local || std::ranges::any_of(matches, has_port))
       continue;
-    const StreamRange& range = rtp->find_range(context.start);
-    if (!range.verdict.is_attributed()) continue;
-    const CallReference& call = range.verdict.get_call();
-    if (std::ranges::none_of(context.bindings.list_call_bindings(call, rtp_local), has_other_rtcp_address))
-      continue;
-    source.add_range(SourceKind::kSamePackets, Evidence::kRelatedStream, range);
+    const auto has_remote_host = [&](const StreamHistory* rtp) {
+      return rtp->key.kind == StreamKind::kRtp && rtp->get_local_endpoint() == rtp_local &&
+             rtp->get_remote_endpoint().address == remote.address &&
+             TimeRange{rtp->first_time - kSecond, rtp->last_time + kSecond}.contains(context.start) &&
+             rtp->find_range(context.start).verdict.is_attributed_to(binding->call);
+    };
+    if ((binding->range.contains(context.start) && binding->is_peer_host(remote.address)) ||
+        std::ranges::any_of(list_binding_streams(context.streams, *binding), has_remote_host))
+      source.add_ownership(SourceKind::kSamePackets, Evidence::kRelatedStream,
+                           {.kind = Ownership::Kind::kAmbiguous, .candidates = {binding->call.leg}});
   }
-  if (source.ownership.is_attributed()) source.ownership.set_ambiguous();
   return source;
 }
 
@@ -118,7 +126,6 @@ RangeSource find_adjacent_source(const RangeContext& context, const BindingMatch
     return match.is_current() && match.has_local_address();
   };
   if (context.key.kind != StreamKind::kRtcp || std::ranges::any_of(matches, holds_port)) return source;
-  if (source = find_default_port_source(context); source.exists()) return source;
   StreamKey key = context.key;
   key.source.port &= ~1U;
   if (!context.stream.is_sent || context.streams.count_streams(key.source) > kMaxUnsharedCount) return source;
@@ -279,6 +286,9 @@ RangeSource find_sender_source(const RangeContext& context, const BindingMatches
   add_next_call_candidates(context, matches, source);
   if (source.exists()) return source;
   const StreamRange* previous = context.find_previous_range();
+  if (context.key.kind == StreamKind::kRtcp && !(previous && previous->verdict.is_attributed())) {
+    if (source = find_default_port_source(context, matches); source.exists()) return source;
+  }
   if (!previous) {
     if (!context.is_rtp()) return find_adjacent_source(context, matches);
     source = find_predecessor_source(context);

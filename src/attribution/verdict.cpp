@@ -16,6 +16,12 @@ std::string_view get_evidence_name(Evidence evidence) {
   return kNames.at(static_cast<size_t>(evidence));
 }
 
+bool is_address_evidence(std::string_view name) {
+  using enum Evidence;
+  constexpr std::array kAddressEvidence = {kBothAddresses, kSignalingAddress, kOnlyStream, kSourceAddress};
+  return std::ranges::count(kAddressEvidence, name, get_evidence_name) > 0;
+}
+
 bool Ownership::has_same_owner(const Ownership& other) const {
   return is_attributed() ? other.is_attributed_to(call)
                          : kind == other.kind && candidates == other.candidates;

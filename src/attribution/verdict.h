@@ -24,6 +24,8 @@ enum class Evidence : uint8_t {
 };
 
 std::string_view get_evidence_name(Evidence evidence);
+// True if the evidence with `name` is a match of addresses, which no other packet confirms.
+bool is_address_evidence(std::string_view name);
 
 // What some node says about the owner of a range. It is evidence, and puts no packet in a dump.
 struct Ownership {

@@ -67,6 +67,14 @@ const BindingMatch* find_own_match(const StreamRange& range, const BindingMatche
   return best;
 }
 
+// True if `later` announced the port while the call of `own`, which owns the range, had it, and the stream
+// stopped when a message ended `own`. A port that serves several calls looks like that.
+bool is_port_shared_with(const MediaBinding& own, const MediaBinding& later, const Stream& stream,
+                         size_t range_index) {
+  return own.range.end != kMaxTimestamp && own.range.end > later.range.start &&
+         stream.get_run_end(range_index) < own.range.end + kTimeTolerance;
+}
+
 const char* get_protocol_name(StreamKind kind) {
   static constexpr std::array kNames = {"rtp", "rtcp", "stun", "dtls", "zrtp", "udp", "icmp", "tcp"};
   return kNames.at(static_cast<size_t>(kind));
@@ -99,8 +107,12 @@ void StreamReporter::add_verdict(Stream& stream, size_t range_index, BindingMatc
   if (is_owner_current || (!verdict.is_attributed() && verdict.get_kind() != Verdict::Kind::kForeign)) return;
   for (const BindingMatch& match : matches) {
     const MediaBinding& binding = *match.binding;
+    const auto shares_port = [&](const BindingMatch& own) {
+      return verdict.is_attributed_to(own.get_call()) &&
+             is_port_shared_with(*own.binding, binding, stream, range_index) && !own.is_reassigned;
+    };
     if (match.phase == BindingMatch::Phase::kEnded || binding.is_shed ||
-        verdict.is_attributed_to(binding.call) ||
+        std::ranges::any_of(matches, shares_port) || verdict.is_attributed_to(binding.call) ||
         (own_match && own_match->binding->range.start > binding.range.start) ||
         stream.get_run_end(range_index) < binding.range.start) {
       continue;

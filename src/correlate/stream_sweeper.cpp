@@ -85,8 +85,9 @@ bool StreamSweeper::is_binding_needed(const MediaBinding& binding) const {
     const Stream& stream = state_.streams.get_slot(index);
     return stream.needed_until + kStreamIdleTimeout > state_.now && stream.first_time < window.end;
   };
+  const Endpoint default_rtcp = {binding.local.address, static_cast<uint16_t>(binding.local.port + 1)};
   return std::ranges::any_of(
-      std::array{binding.local, binding.local_rtcp, binding.peer, binding.peer_rtcp},
+      std::array{binding.local, binding.local_rtcp, default_rtcp, binding.peer, binding.peer_rtcp},
       [&](const Endpoint& endpoint) {
         const auto slots = state_.streams.find_slots(endpoint);
         return !slots.empty() &&

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "attribution/verdict.h"
 #include "base/address.h"
 #include "base/observation.h"
 #include "base/time_units.h"
@@ -114,6 +115,7 @@ Json make_stream_json(const pb::Manifest& manifest, const pb::Record& record) {
   json["forwarded_packet_count"] = stream.forwarded_packet_count();
   json["icmp_error_count"] = stream.icmp_error_count();
   json["evidence"] = stream.evidence();
+  json["is_attributed_by_address"] = is_address_evidence(stream.evidence());
   if (stream.protocol() == "rtp") set_rtp_statistics(json, stream, get_stream_quality(manifest, record));
   if (stream.has_rtcp()) {
     Json& rtcp = json["rtcp"];

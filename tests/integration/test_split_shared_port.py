@@ -90,7 +90,6 @@ def test_streams_of_simultaneous_calls_from_one_host_are_complete(tmp_path):
     capture.assert_dumps(tmp_path)
 
 
-@EXPECTED_FAILURE
 def test_last_packets_of_a_call_are_no_foreign_stream_of_the_next(tmp_path):
     capture = LabelledCapture()
     add_call(capture, "a", (0, 0.1, 3.1), False, (CALLER, 60000), (CALLER, 41000))

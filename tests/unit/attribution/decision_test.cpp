@@ -173,6 +173,19 @@ TEST(DecisionTest, EliminatedHolderGetsAGapUnlessAnotherCallExplainsTheRange) {
   EXPECT_EQ(count_fallback_candidates({{holder}, {kHolder}}), 0);
 }
 
+TEST(DecisionTest, OnlyStreamDoesNotDecideAgainstAnotherHolderOnItsHost) {
+  CandidateFacts silent = {Lineage::kUnrelated, AddressMatch::kHost, Timing::kDuringCall,
+                           Exclusivity::kOnlyStream, Lifetime::kStopped};
+  CandidateFacts other = silent;
+  other.exclusivity = Exclusivity::kSecondStream;
+  const Decision decision =
+      decide_owner({SourceKind::kNone, Completeness::kAllBindings, {{silent}, {other}}});
+  EXPECT_FALSE(decision.owner);
+  EXPECT_EQ(decision.remaining_indexes.size() + decision.fallback_indexes.size(), 2);
+  silent.lifetime = Lifetime::kLastsWithCall;
+  EXPECT_TRUE(decide_between(SourceKind::kNone, Completeness::kAllBindings, {silent, other}).has_owner);
+}
+
 // The example in docs/attribution.md.
 TEST(DecisionTest, LaterFactsDecideBetweenAStaleSenderAndTheNextCall) {
   const CandidateFacts first = {Lineage::kOwner, AddressMatch::kHost, Timing::kAfterEnd};

@@ -177,6 +177,14 @@ void Fabric::finish_input() {
   }
 }
 
+void Fabric::move_to_site(std::string_view address, const std::string& site) {
+  topology_->set_site(get_node_name(address), site);
+  for (auto& [name, node] : nodes_) {
+    node.engine = std::make_unique<Engine>(EngineOptions{.node = name, .interfaces = {{"eth0"}}}, topology_);
+    node.engine->advance_time(now_);
+  }
+}
+
 void Fabric::replace_engine(std::string_view address) {
   Node& node = get_node(address);
   node.engine->finish_input();

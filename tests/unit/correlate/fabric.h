@@ -93,6 +93,8 @@ class Fabric {
 
   explicit Fabric(Layout layout = Layout::kCluster, size_t memory_limit = EngineOptions{}.memory_limit);
 
+  // Call it before run_until.
+  void move_to_site(std::string_view address, const std::string& site);
   // `node` observes the packets of `address` that are described after this call, whatever the topology
   // states.
   void locate_address(std::string_view address, std::string_view node);

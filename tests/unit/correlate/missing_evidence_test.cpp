@@ -599,6 +599,13 @@ TEST_F(UnusedProxyTest, ItsFirstCallStartsInAPartition) {
   expect_exact_call(fabric, next);
 }
 
+TEST_F(UnusedProxyTest, ItIsInAnotherSite) {
+  fabric.move_to_site(kOtherProxy, "remote");
+  fabric.get_node(kOtherProxy).partition = get_range(55, 90);
+  send_next_call_and_check_first();
+  expect_exact_call(fabric, next);
+}
+
 TEST_F(UnusedProxyTest, ItHasNeverSentAnUpdate) {
   fabric.get_node(kOtherProxy).partition = get_range(0, 90);
   send_next_call_and_check_first();

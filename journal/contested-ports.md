@@ -1,0 +1,41 @@
+# Evidence on contested ports
+
+## Problem
+
+The carrier test had 16 incidents of foreign packets or silent loss in 240,000 calls. Nearly all came from a rule that eliminated the true owner on a
+fact that is only usually true. Prototypes that accepted only a short list of evidence withheld 0.14 to 0.26% of the observations, against a limit of 0.1%.
+
+## Method
+
+Three recorded rounds (seeds 51001 to 51003, 7,500 calls, 8.63 million observations) were judged with `split`. In the first, the trace had 5,941 pairs of an
+owner and another call. Of the 5,512 that could be parsed, all but 59 met the list. Those 59 showed which further evidence is needed.
+
+| Pairs | Facts | Accepted, because |
+|--:|---|---|
+| 29 | The sender continues, and the other call is unanswered | It ran without a pause from before that call, and stopped before the call had a party |
+| 22 | The other call has released the port, and has another host | Either fact alone is only usually decisive, but the call needs both to be false |
+| 4 | The owner holds both addresses, and the other call matches by host | A server with one port has this for every call of a carrier |
+
+`is_disproved` in `decision.cpp` is that list. It runs after the eliminations, so it can only turn an owner into a gap.
+
+| Build | In gaps | Foreign | Silently lost |
+|---|--:|--:|--:|
+| 0.4.0 | 1,079 (0.0125%) | 0 | 2 |
+| With the list | 1,110 (0.0129%) | 0 | 2 |
+
+These rounds are too few to show a benefit: 0.4.0 has about one incident in 15,000 calls.
+
+## Reproduced foreign packets
+
+| Input | Cause | Now |
+|---|---|---|
+| A stale sender behind a NAT runs through the port's next call, whose party is silent | Ten seconds in that call made it the call's party | That holds only for the socket that the call announced. Another must stop with the call |
+| A silent proxy of another site sends a short call on the addresses of one that has just ended | No watermark is awaited from other sites | The stream is withheld, unless the node sees the port's signaling itself |
+
+## What was not done
+
+- **Deleting the rule for streams that start just after a call's end.** A node that sees the port's SIP or relay control knows every call on it, so the rule is
+  sound there. Requiring that everywhere failed three tests that expect such a stream in its dump. One of them, `DeadMediaNodesCauseNoGap`, has the same
+  captures as a dead media node that has just begun to forward SIP. That case stays undecidable, and its stream is marked `is_attributed_by_address`.
+- **Distrusting transcoded copies.** A round has 873 of them, so withholding those on reused ports would probably exceed the limit. It was not measured.
+- **The kernel's socket cookie** was not tried.
