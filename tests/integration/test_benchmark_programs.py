@@ -66,7 +66,7 @@ def test_each_measurement_has_a_result(name, tmp_path):
 
 
 @pytest.mark.parametrize("name", [
-    pytest.param(name, marks=[pytest.mark.live] if name == "hook_benchmark" else [])
+    pytest.param(name, marks=[pytest.mark.live] if name in ("hook_benchmark", "index_benchmark") else [])
     for name in TEXT_PROGRAMS])
 def test_each_figure_is_positive(name):
     arguments, patterns = TEXT_PROGRAMS[name]
