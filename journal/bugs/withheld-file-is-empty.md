@@ -13,3 +13,7 @@ only as a whole, and the unknown call's binding might have divided it.
 A file can still lack packets that a restart lost, or that the deletion of another candidate erased. Its comment now names those slices.
 
 **Tests.** `SliceWithSeveralRangesIsStoredWhileAnUnknownCallCanOwnIt`, `WithheldFileNamesTheSlicesThatItLacks`.
+
+**Two regressions of the first version.** Slices were also divided when the unstored bytes exceeded their limit, which left gaps after a restart in a
+short partition; only age and a lack of memory divide them now. And a stored range was claimed only once every range of its slice was final, whereas packets in memory
+had gone to their owner at once. Seed 12 of `all_features.json` showed that as a dump that grew when its relay was destroyed. A range is now claimed as soon as it has an owner.

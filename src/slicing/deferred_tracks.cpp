@@ -185,6 +185,7 @@ void DeferredTracks::resolve_retained_tracks(size_t byte_limit) {
 }
 
 void DeferredTracks::retain_track(DeferredTrack deferred, const OwnershipSummary& summary) {
+  if (deferred.is_part && summary.sole_owner) claim_packets(deferred, summary.sole_owner->get_call());
   if (summary.has_captured) emit_packets(deferred);
   if (summary.has_captured || summary.has_candidates) report_gaps(deferred);
   unblock_coverage(deferred, true);
@@ -223,7 +224,9 @@ void DeferredTracks::store_parts() {
   }
 }
 
-void DeferredTracks::claim_packets(const DeferredTrack& deferred, const CallReference& call) {
+void DeferredTracks::claim_packets(DeferredTrack& deferred, const CallReference& call) {
+  if (std::exchange(deferred.is_claimed, true)) return;
+  deferred.published_ranges.push_back(deferred.range);
   pb::GapRecord& claim = add_gap(deferred, call.leg, deferred.range, true);
   claim.set_claims_withheld(true);
   claim.set_key(get_track_gap_key(deferred));

@@ -32,6 +32,7 @@ struct DeferredTrack {
   // A part has the packets of one range, which start at `first_index` in the whole track.
   bool is_part = false;
   uint32_t first_index = 0;
+  bool is_claimed = false;  // A claimed part stays until the other ranges of its slice are final.
   Track track;  // Has no packets once they are stored, or if a restored checkpoint omitted them.
   SharedBytes payloads;
 
@@ -45,7 +46,7 @@ struct DeferredTrack {
   }
   void serialize(auto& archive) {
     archive(stream, range, blocks_coverage, storage, packet_count, candidate_gaps, owner_gaps, track.key,
-            published_ranges, is_part, emitted_counts, emitted_ranges);
+            published_ranges, is_part, emitted_counts, emitted_ranges, is_claimed);
   }
 };
 
@@ -103,7 +104,7 @@ class DeferredTracks {
   void store_last_track(bool is_overdue);
   // Replaces the last retained track with a stored part for each of its ranges that has no owner.
   void store_parts();
-  void claim_packets(const DeferredTrack& deferred, const CallReference& call);
+  void claim_packets(DeferredTrack& deferred, const CallReference& call);
   void evict_track(DeferredTrack& deferred);
   void release_track(DeferredTrack& deferred);
   void unblock_coverage(DeferredTrack& deferred, bool is_retained);
