@@ -1,6 +1,7 @@
 # Overload can give an admitted call a gap (open)
 
-**Found by** the live fault tests. [flood-damages-admitted-calls](flood-damages-admitted-calls.md) fixed the case of established calls. Two remain.
+**Found by** the live fault tests. [flood-damages-admitted-calls](flood-damages-admitted-calls.md) fixed the case of established calls, and
+[overload-and-checkpoints](../overload-and-checkpoints.md) that of overflowing rings. Two remain.
 
 **A transfer's leg.** An overloaded relay that cannot reach the proxy gets an offer with a new Call-ID. Its packets are the same whether that
 is a new call or the transfer of an admitted one, because only the proxy sees `Replaces`. If it admitted all such legs, it would shed
