@@ -60,3 +60,8 @@ A checkpoint of a full leg table still stops the engine for 3 to 5 s. Legs that 
 - A sniffer that stopped publishing after 2 s without file descriptors looked like a stuck connection. 14 sniffers with that fault at every phase
   all recovered. It was the checkpoint's crash: see [bugs/mirror-session-crash](bugs/mirror-session-crash.md).
 - Moving packets up to the present instant made the next process take the rings for new ones, when a simulated restart took no time.
+
+## Small memory budgets
+
+The simulation excused every gap on a node with a memory or disk budget. Without that exemption, 6 of 119 plans with such a budget failed, all with under 2 MiB of memory:
+admission allows 16 calls beyond its estimate, and their packets exceeded the engine's limit. That limit now lies at least 4 MiB above the size at which admission stops.

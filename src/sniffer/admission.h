@@ -25,17 +25,19 @@ struct MemoryLimits {
   // The engine drops unmatched media from 75% of its limit, and a call's packets accumulate for seconds after
   // its admission.
   static constexpr uint64_t kAdmittedPercent = 60;
+  // Holds the packets of the calls that admission allows beyond its estimate of the capacity.
+  static constexpr uint64_t kMinEngineHeadroom = 4 << 20;
 
   explicit MemoryLimits(uint64_t memory_budget)
-      : engine(memory_budget / 2),
-        admitted_packets(engine / 100 * kAdmittedPercent),
+      : admitted_packets(memory_budget / 2 / 100 * kAdmittedPercent),
+        engine(std::max(memory_budget / 2, admitted_packets + kMinEngineHeadroom)),
         legs(std::max(memory_budget / 4, kMinLegs)),
         unstored_fragments(memory_budget / 4),
         moved_packets(memory_budget / 4),
         log_backlog(std::max(memory_budget / 16, kMinLogBacklog)) {}
 
-  size_t engine;
   size_t admitted_packets;  // The part of `engine` at which no call is admitted.
+  size_t engine;
   size_t legs;
   size_t unstored_fragments;
   size_t moved_packets;  // See RingDrain.
