@@ -95,8 +95,7 @@ It rejected these:
 
 These are still in the tests.
 
-- The simulation counts a node with a memory or disk budget as being in an outage for the whole run, and two failed domains as an
-  outage of every node. In a plan with any limit, any node may shed any call.
+- The simulation counts two failed domains as an outage of every node. In a plan with any limit, any node may shed any call.
 - The carrier judge lets two kinds of packet be missing without a gap: those of a sender's handover to its next call, and a stale
   sender's packets that a relay forwards in another call's session. It counts them as `omitted_optional`.
 - A `not_found` answer with over 100 outages needs none that covers the call.

@@ -17,10 +17,6 @@ constexpr int kMinCatchUpSpeed = 30;
 
 FaultHistory::FaultHistory(SimulatedSystem& system, RunReport& report)
     : system_(system), report_(report), state_changed_(system.get_control_loop()) {
-  // Calls that were admitted can exceed a budget that is smaller than a few seconds of their packets.
-  for (const auto& [node, limits] : system.get_plan().limits) {
-    if (limits.memory_budget > 0 || limits.disk_budget > 0) add_outage(node, {0, kMaxTimestamp - 1});
-  }
   for (const auto& [name, node] : system.get_nodes()) add_outage(name, {0, system.get_time()});
   fault_windows_ = outages_;
   system.get_control_loop().spawn_task(monitor_recovery());
