@@ -22,5 +22,8 @@ Requiring every answer in all cases was rejected: one dead store node would cost
 **Cost.** One query per candidate at a start whose rings do not continue the local log. A machine that is replaced while a store
 node of another failure domain is down starts without state, so its calls in progress have gaps.
 
-**Not covered.** An old local disk that ends within 3 s of a stale copy, together with a reboot, a current mirror that is down, and
-a previous mirror that has not reached the owner since.
+**An old disk that matches a stale copy.** With a reboot and a current mirror that is down, that state is resumed. A call whose binding only the lost state had
+then lost its packets without a gap, because its receipt was published (`OldDiskThatAStaleCopyMatchesLosesNoPacketSilently`). More answers cannot exclude
+it: a sniffer can also run without any mirror. Each peer update names the previous one, so the engine now notices the missing updates, and its coverage stops counting for earlier calls.
+
+**Not covered.** The time until that peer reaches the node, and a peer that has lost its own state too.

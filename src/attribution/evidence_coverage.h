@@ -45,6 +45,11 @@ class EvidenceCoverage {
   bool may_hide_hep_delay(Timestamp time) const {
     return hidden_hep_delay_time_ != 0 && time < hidden_hep_delay_time_ + kMinute;
   }
+  // The watermark of the latest update from `node`, or 0.
+  Timestamp get_source_watermark(const std::string& node) const {
+    const auto source = sources_.find(node);
+    return source == sources_.end() ? 0 : source->second.watermark;
+  }
   Timestamp get_local_watermark() const { return local_watermark_; }
   // Removes the sources that have been silent for an hour, unless `is_member`.
   // The bindings of a removed source are never confirmed.

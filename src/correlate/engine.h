@@ -56,6 +56,8 @@ struct EngineOutput {
   std::vector<pb::Loss> losses;
   // This and earlier outputs hold a fragment, gap record or loss for every packet of a call before this time.
   Timestamp complete_until = 0;
+  // If not 0, the engine has found that its state can lack calls which started before this time.
+  Timestamp state_start = 0;
 };
 
 struct EngineStatistics {

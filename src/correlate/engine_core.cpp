@@ -331,6 +331,10 @@ void EngineCore::add_datagram(const MediaDatagram& datagram) {
 }
 
 void EngineCore::add_peer_update(const pb::PeerUpdate& update) {
+  // A later state of this node has acknowledged the missing updates, and may have published their receipts.
+  if (state_.coverage.get_source_watermark(update.sender()) <
+      std::min(update.previous_watermark(), downtime_end_))
+    state_.output.state_start = downtime_end_;
   state_.coverage.add_update(update);
   watermarks_.add_peer_update(update);
   for (const std::string& item : update.signaling()) tracker_->add_peer_item(update.sender(), item);
@@ -345,6 +349,7 @@ void EngineCore::add_peer_update(const pb::PeerUpdate& update) {
 
 void EngineCore::add_capture_loss(const CaptureLoss& loss) {
   if (loss.range.is_empty()) return;
+  if (loss.scope == CaptureLoss::Scope::kNodeDown) downtime_end_ = loss.range.end;
   // The hook puts all packets of a tunnel that it cannot enter in the unmatched ring, also signaling.
   const bool may_lose_signaling =
       last_heuristic_time_ != 0 && loss.range.start < last_heuristic_time_ + kHour;

@@ -42,8 +42,8 @@ class EngineCore {
 
   void serialize(auto& archive) {
     archive(state_, addresses_, future_signaling_losses_, filters_, reporter_, discards_, attributor_,
-            cutter_, watermarks_, tcp_media_, shared_addresses_, last_heuristic_time_, tunnel_signatures_,
-            recorder_);
+            cutter_, watermarks_, tcp_media_, shared_addresses_, last_heuristic_time_, downtime_end_,
+            tunnel_signatures_, recorder_);
   }
 
   EngineOptions& get_options() { return state_.options; }
@@ -105,6 +105,7 @@ class EngineCore {
   Timestamp complete_until_ = 0;
   TcpMediaTable tcp_media_;
   Timestamp last_heuristic_time_ = 0;  // Of a packet with DecodedPacket::is_found_by_heuristic.
+  Timestamp downtime_end_ = 0;         // Of the latest CaptureLoss::Scope::kNodeDown.
   std::array<uint64_t, 64> tunnel_signatures_{};
 };
 

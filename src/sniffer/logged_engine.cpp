@@ -57,6 +57,7 @@ ImmediateOutput LoggedEngine::take_immediate_output() {
   std::ranges::move(output.fragments, std::back_inserter(output_.fragments));
   std::ranges::move(output.records, std::back_inserter(output_.records));
   for (pb::Loss& loss : output.losses) add_loss(std::move(loss), state_);
+  state_.set_state_start(std::max(state_.state_start(), output.state_start));
   complete_until_ = std::max(complete_until_, output.complete_until);
   return {std::move(output.peer_updates), std::move(output.filter_updates)};
 }

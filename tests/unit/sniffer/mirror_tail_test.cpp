@@ -17,6 +17,7 @@ class MirrorTailTest : public SnifferClusterTest {
     schedule_calls(35 * kSecond);
     cluster.run_for(2 * kSecond);
     incarnation = list_logs(get_relay().get_disk(), kLocalLogDirectory)->begin()->first;
+    first_disk = get_relay().get_disk().take_snapshot();
     candidates = rank_mirror_candidates(*cluster.get_membership().get_view(), "relay", "");
     for (const std::string& node : candidates) cluster.set_link_blocked("relay", node, true);
     for (const std::string& node : candidates)
@@ -44,6 +45,7 @@ class MirrorTailTest : public SnifferClusterTest {
   }
 
   uint64_t incarnation = 0;
+  SimulatedDisk::Snapshot first_disk;  // Of the relay, when its copy on the first candidate ended.
   std::vector<std::string> candidates;
 };
 
@@ -97,6 +99,25 @@ TEST_P(MirrorTailTest, StaleCopyIsNotResumedWhileTheMirrorIsDown) {
   restart_relay_on_empty_disk(/*has_new_rings=*/GetParam() % 2 == 0);
   audit_capture("relay");
   EXPECT_FALSE(has_resumed_log());
+}
+
+TEST_P(MirrorTailTest, OldDiskThatAStaleCopyMatchesLosesNoPacketSilently) {
+  // Only the state that is lost has the binding of this call, and has published its receipt.
+  schedule_call(100, cluster.get_time() + kSecond, 70 * kSecond);
+  const std::span earlier_candidates = std::span(candidates).first(candidates.size() - 1);
+  for (const std::string& node : earlier_candidates) cluster.set_link_blocked("relay", node, true);
+  cluster.run_for(35 * kSecond);
+  cluster.get_node(candidates.back()).lose_power();
+  get_relay().lose_power();
+  for (const std::string& node : earlier_candidates) cluster.set_link_blocked("relay", node, false);
+  get_relay().get_disk().restore_snapshot(first_disk);
+  cluster.run_for(kSecond);
+  reset_rings("relay");
+  get_relay().start_process();
+  finish_traffic();
+  // No answer shows that the state is stale, so only the proxy's updates can.
+  EXPECT_TRUE(has_resumed_log());
+  EXPECT_THAT(audit_capture("relay").uncovered_times, ::testing::Contains(::testing::Gt(80 * kSecond)));
 }
 
 TEST_P(MirrorTailTest, StaleCopyIsNotResumedAfterTheMirrorLostItsDisk) {

@@ -12,7 +12,6 @@ namespace {
 constexpr const char* kProxyAddress = "198.18.0.1";
 constexpr const char* kRelayAddress = "198.18.0.2";
 constexpr const char* kCallerAddress = "198.18.9.9";
-constexpr Duration kCallDuration = 8 * kSecond;
 constexpr Duration kPacketInterval = 100 * kMillisecond;
 
 // Gives a mirror the requests of its node, and delays its writes.
@@ -188,7 +187,7 @@ void SnifferClusterTest::schedule_calls(Duration duration) {
   }
 }
 
-void SnifferClusterTest::schedule_call(int index, Timestamp start) {
+void SnifferClusterTest::schedule_call(int index, Timestamp start, Duration duration) {
   const std::string call_id = fmt::format("call{}@example.com", index);
   const auto add_packet = [&](const char* node, Duration offset, bool is_ingress, const Endpoint& local,
                               const Endpoint& remote, ByteView payload) {
@@ -203,14 +202,14 @@ void SnifferClusterTest::schedule_call(int index, Timestamp start) {
   for (const auto& [step, offset] : {std::pair<SipStep, Duration>(SipStep::kInvite, 0),
                                      {SipStep::kAnswer, 30 * kMillisecond},
                                      {SipStep::kAck, 40 * kMillisecond},
-                                     {SipStep::kBye, kCallDuration},
-                                     {SipStep::kByeResponse, kCallDuration + kMillisecond}}) {
+                                     {SipStep::kBye, duration},
+                                     {SipStep::kByeResponse, duration + kMillisecond}}) {
     const std::string message =
         make_sip_message(call_id, step, is_request(step) ? caller_media : relay_media);
     add_packet("proxy", offset, is_request(step), make_endpoint(kProxyAddress, 5060),
                make_endpoint(kCallerAddress, 5060), as_bytes(message));
   }
-  for (uint32_t sequence = 1; sequence < kCallDuration / kPacketInterval; ++sequence) {
+  for (uint32_t sequence = 1; sequence < duration / kPacketInterval; ++sequence) {
     for (const bool is_ingress : {true, false}) {
       const uint32_t ssrc = 2 * index + is_ingress;
       add_packet("relay", sequence * kPacketInterval + is_ingress * 7 * kMillisecond, is_ingress, relay_media,

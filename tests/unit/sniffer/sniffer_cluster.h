@@ -23,7 +23,7 @@ class SnifferClusterTest : public ::testing::TestWithParam<int> {
   void start_cluster(SnifferOptions options = {});
   // Schedules one call of 8 s for every second of `duration`.
   void schedule_calls(Duration duration);
-  void schedule_call(int index, Timestamp start);
+  void schedule_call(int index, Timestamp start, Duration duration = 8 * kSecond);
 
   Duration get_elapsed_time() const { return cluster.get_time() - Scheduler::kStartTime; }
   // Runs for `minimum` plus a random part of a slice, so that the seeds cover all phases of a slice.
