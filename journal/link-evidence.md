@@ -20,17 +20,18 @@ In the other direction, a B2BUA that left no link gave two dumps without a gap: 
 
 - I took a copied `X-CID` for a mere value. On the second of two B2BUAs it names the Call-ID of the parent's root, which the node knows from the first.
   That is a reference, and `root-call-id-through-sbc-twice` is exact without an option.
+- One number within 0.5 s gave gaps on any host. In a carrier-test round of 2,500 calls without a B2BUA, that marked about 40 calls of gateways with a shared caller id.
 - I removed the rule that withdraws the gaps when a leg with the From tag of an established call outlasts that call. A gateway with a constant tag then had gaps in
   calls that were exact. The rule is back. It uses times only to remove a doubt, and never to link.
 
 ## Gaps for numbers
 
 Both numbers on one host in opposite directions are not ordinary for unrelated calls, so they give gaps. One number is ordinary for a shared caller id, so it
-counts only within 0.5 s, or on a host whose legs media has linked.
+counts only with `link-header`, or on a host whose legs media has linked.
 A leg that the host has itself sent is no candidate, because a load generator can also answer its own calls.
 The gaps and `related_calls` have one key, and a later link voids them.
 
-**Two executions with equal captures.** A host receives an INVITE, sends one with other numbers and no common value, and both fail. It is a B2BUA
+**Two executions with equal captures.** A host receives an INVITE, sends one with another number and no common value, and both fail. It is a B2BUA
 in one execution and a gateway in the other. Only `link-header` tells them apart, and it gives the gap only to the sent leg, because nothing names the received one.
 
 ## Cost

@@ -3,7 +3,8 @@
 ## Problem
 
 At default settings, Asterisk and SEMS put nothing in the outgoing INVITE that names the incoming one. All nine recordings without a usable header were split.
-Asterisk keeps the RTP timestamps in every mode, rounded down to a multiple of 8 when it rewrites the header.
+Asterisk keeps the RTP timestamps in every mode, rounded down to a multiple of 8 when it rewrites the header. That is a whole millisecond, which its transcoders
+pass on. The conversion between clock rates follows from that, and is tested only on generated packets.
 
 ## Options
 

@@ -12,10 +12,7 @@ constexpr int64_t kMaxSearchIntervalTicks = 10;
 constexpr uint32_t kMinPacketCount = 3;
 // From the arrival of a packet to its copy.
 constexpr Duration kMaxForwardingDelay = 100 * kMillisecond;
-// Asterisk rounds timestamps down to a multiple of this.
-constexpr uint32_t kTimestampRounding = 8;
-// Frames last a multiple of 10 ms, which is a multiple of this many ticks at every common clock rate.
-constexpr uint32_t kFrameTickCount = 80;
+constexpr uint32_t kFrameMilliseconds = 10;  // Every frame lasts a multiple of this.
 constexpr int64_t kMaxClockRate = 48'000;
 constexpr uint32_t kMinRandomSsrc = 1 << 16;
 // More inputs with one timestamp identify none.
@@ -30,6 +27,21 @@ struct Copy {
 };
 
 uint32_t get_timestamp(const Stream& stream) { return static_cast<uint32_t>(stream.last_prefix); }
+
+// In ticks per millisecond. Any other rate counts as 8, at which an unchanged timestamp still matches.
+uint32_t get_rate(const Stream& stream) {
+  for (const uint32_t rate : {16, 48}) {
+    if (stream.tick_duration == get_tick_duration(rate * 1000)) return rate;
+  }
+  return 8;
+}
+
+// Asterisk keeps a timestamp in whole milliseconds, also when it transcodes to another `rate`.
+uint32_t convert_timestamp(const Stream& input, uint32_t rate) {
+  return get_rate(input) == rate ? get_timestamp(input) : get_timestamp(input) / get_rate(input) * rate;
+}
+
+uint32_t get_max_lead(const Stream& output) { return kMaxForwardingDelay / kMillisecond * get_rate(output); }
 
 // All addresses of this node are one host. On a mirror port, each address is a host.
 IpAddress get_host(const Stream& stream, const Endpoint& endpoint) {
@@ -60,6 +72,7 @@ class BridgeSearch {
  private:
   struct Input {
     IpAddress host;
+    uint32_t rate = 0;  // That of `timestamp`. An input has an entry for the rate of each output.
     uint32_t timestamp = 0;
     uint32_t index = 0;
 
@@ -72,12 +85,21 @@ class BridgeSearch {
   }
 
   void list_streams() {
+    std::vector<const Stream*> inputs;
+    absl::flat_hash_set<uint32_t> rates;
     for (uint32_t index = 0; index < state_.streams.get_slot_count(); ++index) {
       const Stream& stream = state_.streams.get_slot(index);
       if (!is_running(stream)) continue;
-      if (stream.is_sent) outputs_.push_back(&stream);
-      if (stream.is_received)
-        inputs_.push_back({get_host(stream, stream.key.destination), get_timestamp(stream), index});
+      if (stream.is_received) inputs.push_back(&stream);
+      if (!stream.is_sent) continue;
+      outputs_.push_back(&stream);
+      rates.insert(get_rate(stream));
+    }
+    for (const Stream* input : inputs) {
+      for (const uint32_t rate : rates) {
+        inputs_.push_back({get_host(*input, input->key.destination), rate, convert_timestamp(*input, rate),
+                           input->id.index});
+      }
     }
     std::ranges::sort(inputs_);
   }
@@ -85,25 +107,28 @@ class BridgeSearch {
   // Finds the inputs whose timestamps or payloads `output` has.
   void match_output(const Stream& output) {
     const IpAddress host = get_host(output, output.key.source);
-    const uint32_t max_lead = kMaxForwardingDelay * 256 / output.tick_duration;
-    const auto first = std::ranges::lower_bound(inputs_, Input{host, get_timestamp(output)});
+    const uint32_t rate = get_rate(output);
+    const auto first = std::ranges::lower_bound(inputs_, Input{host, rate, get_timestamp(output)});
     for (const Input& entry : std::span(first, std::min<size_t>(inputs_.end() - first, kMaxInputCount))) {
-      if (entry.host != host || entry.timestamp - get_timestamp(output) > max_lead) break;
-      add_match(state_.streams.get_slot(entry.index), output, max_lead);
+      if (entry.host != host || entry.rate != rate ||
+          entry.timestamp - get_timestamp(output) > get_max_lead(output))
+        break;
+      add_match(state_.streams.get_slot(entry.index), output);
     }
     if (output.origin_index == kNoIndex) return;
     const Stream& origin = state_.streams.get_slot(output.origin_index);
     if (is_running(origin) && origin.is_received && get_host(origin, origin.key.destination) == host)
-      add_match(origin, output, max_lead);
+      add_match(origin, output);
   }
 
-  void add_match(const Stream& input, const Stream& output, uint32_t max_lead) {
+  void add_match(const Stream& input, const Stream& output) {
     const Flow input_flow = {input.key.destination, input.key.source};
     const Flow output_flow = {output.key.source, output.key.destination};
     if (input_flow.first == output_flow.first) return;
-    const uint32_t lead = get_timestamp(input) - get_timestamp(output);
-    const bool has_timestamp = lead <= max_lead && lead % kFrameTickCount < kTimestampRounding &&
-                               (lead >= kTimestampRounding || output.last_time >= input.last_time);
+    const uint32_t rate = get_rate(output);
+    const uint32_t lead = convert_timestamp(input, rate) - get_timestamp(output);
+    const bool has_timestamp = lead <= get_max_lead(output) && lead / rate % kFrameMilliseconds == 0 &&
+                               (lead >= rate || output.last_time >= input.last_time);
     const uint32_t min_random_timestamp = (state_.now - input.first_time + kMinute) / kSecond * kMaxClockRate;
     const linking::MediaCopy facts = {
         .has_random_ssrc =

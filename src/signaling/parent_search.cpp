@@ -88,16 +88,6 @@ bool is_known_constant(const TrackerState& state, const Leg& parent, const LinkK
   return use->time + margin < parent.call_start;
 }
 
-// True if `child` began right after an INVITE of `parent`, or right after another child's failure.
-bool follows_immediately(const TrackerState& state, const Leg& child, const Leg& parent) {
-  const auto is_recent = [&](Timestamp time) { return std::abs(child.start - time) <= kForwardingWindow; };
-  const auto has_just_failed = [&](const Leg& sibling) {
-    return sibling.answered_at == 0 && is_recent(sibling.end);
-  };
-  return parent.answered_at == 0 && (std::ranges::any_of(parent.attempts, is_recent, &Attempt::start) ||
-                                     has_child(state, parent, has_just_failed));
-}
-
 bool has_equal_numbers(const Leg& left, const Leg& right) {
   return count_common_numbers(left, right) >= (has_same_numbers(left, right) ? 1 : 2);
 }
@@ -194,8 +184,8 @@ class ParentSearch {
     return legs;
   }
 
-  // Returns the calls that the sender of the child has received with its numbers. One number counts if no
-  // call has both, and if the sender is a known B2BUA or the times fit.
+  // Returns the calls that the sender of the child has received with its numbers. Unrelated calls of a
+  // gateway often share a caller, so one number counts only on a known B2BUA, and only if no call has both.
   std::vector<Leg*> list_legs_with_numbers() const {
     std::vector<Leg*> legs;
     for (const uint64_t key : make_number_keys(state_, child_, hop_.source.host)) {
@@ -204,12 +194,11 @@ class ParentSearch {
       }
     }
     const auto has_both_numbers = [&](const Leg* leg) { return has_same_numbers(child_, *leg); };
-    const bool requires_both = std::ranges::any_of(legs, has_both_numbers);
+    const bool is_b2bua = state_.link_history.is_unlinking_host(hop_.source.host) ||
+                          !state_.options.linking.link_headers.empty();
+    const bool requires_both = !is_b2bua || std::ranges::any_of(legs, has_both_numbers);
     std::erase_if(legs, [&](const Leg* leg) {
-      return requires_both ? !has_both_numbers(leg)
-                           : !has_common_number(child_, *leg) ||
-                                 !(state_.link_history.is_unlinking_host(hop_.source.host) ||
-                                   follows_immediately(state_, child_, *leg));
+      return requires_both ? !has_both_numbers(leg) : !has_common_number(child_, *leg);
     });
     return legs;
   }

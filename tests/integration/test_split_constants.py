@@ -114,7 +114,7 @@ def test_first_calls_with_a_constant_and_a_reference_have_no_gap(identifier: str
     capture.assert_dumps(tmp_path)
 
 
-@pytest.mark.parametrize(("start", "numbers"), [(0.01, {}), (3, {}), (0.01, {"to_number": "2001"})])
+@pytest.mark.parametrize(("start", "numbers"), [(0.01, {}), (3, {}), (3, {"to_number": "02079460000"})])
 def test_b2bua_that_leaves_no_link_gives_gaps_and_a_warning(start: float, numbers: dict,
                                                             tmp_path: Path) -> None:
     capture = LabelledCapture()
@@ -125,7 +125,7 @@ def test_b2bua_that_leaves_no_link_gives_gaps_and_a_warning(start: float, number
 
 
 @pytest.mark.parametrize(("start", "numbers"), [
-    (0.01, {"from_number": "13035550199", "to_number": "2001"}), (3, {"to_number": "2001"}),
+    (0.01, {"from_number": "13035550199", "to_number": "2001"}), (0.01, {"to_number": "2001"}),
     (0.01, {"from_number": "442079460000", "to_number": "12025550101"})])
 def test_unrelated_calls_of_a_gateway_have_no_gap(start: float, numbers: dict, tmp_path: Path) -> None:
     capture = LabelledCapture()
@@ -141,6 +141,15 @@ def test_calls_of_a_load_generator_that_also_answers_them_have_no_gap(tmp_path: 
             send_rejected_leg(capture, call, hosts, index / 10 + delay, 5 - delay, call_id=call,
                               from_tag=call)
     capture.assert_dumps(tmp_path)
+
+
+def test_one_number_relates_legs_on_a_node_with_a_declared_header(tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    send_rejected_leg(capture, "a", INCOMING, 0, 10)
+    send_rejected_leg(capture, "a", OUTGOING, 3, 7, to_number="2001")
+    capture.write_case(tmp_path, allow_gaps=True)
+    assert_dumps_match_labels(tmp_path, tmp_path / "calls", options=["--link-header", "X-ID"],
+                              allow_split=True)
 
 
 def test_leg_without_a_parent_has_a_gap_on_a_node_with_a_declared_header(tmp_path: Path) -> None:

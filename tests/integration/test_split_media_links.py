@@ -20,12 +20,15 @@ class Source:
     ssrc: int
     timestamp: int
     payload_seed: int | None  # None gives silence.
+    rate: int = 8  # In ticks per millisecond. Any other rate has payload type 96.
 
     def encode_packet(self, index: int) -> bytes:
         payload = bytes(40) if self.payload_seed is None else random.Random(
             self.payload_seed * 10**6 + index).randbytes(40)
-        number, timestamp = (self.ssrc + index) % 2**16, (self.timestamp + 160 * index) % 2**32
-        return struct.pack("!BBHII", 0x80, 0, number, timestamp, self.ssrc) + payload
+        number = (self.ssrc + index) % 2**16
+        timestamp = (self.timestamp + 20 * self.rate * index) % 2**32
+        payload_type = 0 if self.rate == 8 else 96
+        return struct.pack("!BBHII", 0x80, payload_type, number, timestamp, self.ssrc) + payload
 
 
 def draw_source(capture: LabelledCapture, **fields: int | None) -> Source:
@@ -85,6 +88,28 @@ def test_copied_media_links_concurrent_calls(method: str, delay: float, numbers:
         legs = Leg(capture, call, True, start, 4), Leg(capture, call, False, start + 0.1, 4, **numbers)
         send_bridge(*legs, 1.2 + index * 0.007, 3.9, method, delay)
     capture.assert_dumps(tmp_path)
+
+
+@pytest.mark.parametrize("rates", [(48, 8), (8, 48), (48, 48)])
+def test_timestamps_link_legs_at_other_clock_rates(rates: tuple[int, int], tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    legs = Leg(capture, "a", True, 0, 6), Leg(capture, "a", False, 0.1, 6, **OTHER_NUMBERS)
+    for index, leg in enumerate(legs):
+        source, rate = draw_source(capture, rate=rates[index]), rates[1 - index]
+        leg.send_audio(source, 1.2, 5.9, is_sent=False)
+        copy = draw_source(capture, timestamp=source.timestamp // source.rate * rate, rate=rate)
+        legs[1 - index].send_audio(copy, 1.201, 5.9, is_sent=True)
+    assert list_call_ids(list_manifests(capture, tmp_path)) == [[leg.dialog.call_id for leg in legs]]
+
+
+def test_absurd_clock_rate_does_not_prevent_a_link(tmp_path: Path) -> None:
+    capture, lines = LabelledCapture(), "a=rtpmap:96 L16/999999999\r\n"
+    legs = [Leg(capture, "a", is_incoming, 0.1 * (not is_incoming), 6, offer_lines=lines)
+            for is_incoming in (True, False)]
+    legs[1].send_audio(draw_source(capture, rate=48), 1.2, 5.9, is_sent=True)
+    legs[1].send_audio(draw_source(capture, rate=48), 1.2, 5.9, is_sent=False)
+    send_bridge(*legs, 5, 5.9, "unchanged")
+    assert len(list_manifests(capture, tmp_path)) == 1
 
 
 @pytest.mark.parametrize(("method", "fields"), [("payload", {}), ("rounded", {"timestamp": 0})])
