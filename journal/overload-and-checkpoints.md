@@ -42,6 +42,7 @@ One run each on 32 shared virtual CPUs, with all data in `/dev/shm`. The checker
 | Proxy, 500 calls/s, `--memory-budget 448MiB`: twice its leg table | 30 | 1,403; 1,597; 0 | 0 | 63 | 481 |
 | The same with 96 MiB: over 10 times | 30 | 15; 2,985; 0 | 0 | 23 | 229 |
 | Proxy at 10 times and a relay at 2 times `--max-concurrent-calls` | 150 | 310; 2,690; 0 | | | |
+| Relays with 300 calls each, at 2 and 10 times `--max-observation-rate` | 70 | 271; 1,229; 0 | 0 | | 85 |
 | Relay, 10,000 calls, half-size rings, up to 2.3 million observations/s | 28 | 443; 57; 0 | 0 | 117 | 2,925 |
 | Proxy, 7,500 calls/s offered, on a starved machine | 160 | 26; 1,799; **175** | 992,938 | 878 | 6,514 |
 
@@ -49,8 +50,8 @@ The first two runs preceded the leg table's byte limit.
 
 ## What remains
 
-**A shed call costs a proxy about 80% of an admitted one,** because its bindings must keep its media out of other calls. The profile is flat. Once parsing
-alone exceeds the capture thread, from about 5,500 calls/s on an idle machine, shedding cannot help. In the last run the backlog grew to 60 s and then
+**A shed call costs a proxy nearly as much as an admitted one,** because its bindings must keep its media out of other calls. The profile is flat. Once parsing
+alone exceeds the capture thread, from an estimated 5,500 calls/s, shedding cannot help. In the last run the backlog grew to 60 s and then
 overflowed, so calls had gaps or were sealed late. Skipping the SDP of shed calls would need other nodes to treat that as lost signaling. The cure is to shard the tracker.
 
 A checkpoint of a full leg table still stops the engine for 3 to 5 s. Legs that are already in the table can grow beyond its limit, up to the limits of one leg.
