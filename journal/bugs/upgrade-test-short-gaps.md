@@ -34,3 +34,12 @@ The second row has the failed run's signature. It shows that a stall suffices, a
 | Write a final batch on SIGTERM | Does not help a process that is stalled, or one of a release that lacks it |
 | Start the new log at the ring position of the old log's last batch | Would remove the gap. The mirror can be a batch ahead of the local log, so the successor must ask it first, or packets are stored twice. Not built |
 | Run the live tests when no build or simulation loads the machine | Chosen. The gap is true: the node's coverage did end there |
+
+## Two further causes, in the upgrade from 0.4.0
+
+With 3dd6bfa as the previous release, the unchanged test failed in 3 of 7 runs. Both causes were in the product.
+
+| Gap | Cause | Fix |
+|---|---|---|
+| `node_down` on a gateway that did not carry the call, in 3 calls | The relay stopped just as the port's next call began, so the gateway withheld packets of which this call was a candidate. Its own restart was then listed, inside the `relay_outage` gap that already covered all nodes | The coverage gaps of such a node are added last, and so only where no gap covers them |
+| `start_missed` before a call whose INVITE is in its dump, in 1 call | A proxy without state met the dialog at its answer and announced the reversed tags. That alias did not start *after* the answer on the gateway's clock, so a relay without state made it the root | An alias with reversed tags is always the child of the answered leg, whatever the times |

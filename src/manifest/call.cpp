@@ -191,11 +191,16 @@ class LegForest {
            });
   }
 
-  // True if `leg` is the dialog of `original`, which a node without its state joined after the answer.
+  // True if `leg` is the dialog of `original`, which a node without its state joined at the answer or later.
   static bool is_later_alias(const CallLeg& leg, const CallLeg& original) {
+    const bool has_reversed_tags = std::ranges::any_of(leg.records, [&](const pb::Record* record) {
+      return record->link().evidence() == kReversedTagsEvidence &&
+             from_proto(record->link().other()) == original.id;
+    });
     return is_alias(leg, original) && std::ranges::any_of(original.states, [&](const pb::Record* record) {
              const pb::LegRecord& state = record->leg_state();
-             return !state.is_start_missed() && state.answered_at() != 0 && state.answered_at() < leg.start;
+             return !state.is_start_missed() && state.answered_at() != 0 &&
+                    (has_reversed_tags || state.answered_at() < leg.start);
            });
   }
 
@@ -267,7 +272,7 @@ ShardMask Call::get_shards() const {
   return shards;
 }
 
-std::set<std::string> Call::get_nodes() const {
+std::set<std::string> Call::get_nodes(NodeSelection selection) const {
   std::set<std::string> nodes;
   const std::set<uint64_t> resolved_keys = find_resolved_gap_keys();
   std::multimap<Timestamp, const pb::Record*> ambiguous_gaps;
@@ -286,6 +291,7 @@ std::set<std::string> Call::get_nodes() const {
     }
   }
   nodes.erase("");
+  if (selection == NodeSelection::kProven) return nodes;
   for (const auto& [start, record] : ambiguous_gaps) {
     if (!nodes.empty() && start > last_time + kTailDuration) break;
     last_time = std::max(last_time, record->gap().range().end());

@@ -29,6 +29,11 @@ struct CallLeg {
   DialogHistory find_history(Timestamp time = kMaxTimestamp) const;
 };
 
+enum class NodeSelection {
+  kProven,
+  kPossible,  // Also the nodes that only withheld packets of which the call is a candidate.
+};
+
 // A tree of legs. It points into the records that it was assembled from.
 struct Call {
   std::vector<CallLeg> legs;  // The root first, and then by start.
@@ -48,7 +53,7 @@ struct Call {
   // The nodes that reported the call or that another node expects to hold packets of it.
   // A resolved gap is no report. Nor is an ambiguous one long after all other records: a call without a BYE
   // stays a candidate for the later calls on its ports.
-  std::set<std::string> get_nodes() const;
+  std::set<std::string> get_nodes(NodeSelection selection = NodeSelection::kPossible) const;
   std::vector<const pb::Record*> get_records(pb::Record::FactCase fact) const;
   // The keys of the gaps whose packets were later added to this call, or attributed to other calls.
   std::set<uint64_t> find_resolved_gap_keys() const;

@@ -45,8 +45,9 @@ class GapFinder {
   }
 
   // A node that missed the start, or the `start_margin` before it, may be the call's first hop.
-  void add_coverage_gaps(Duration start_margin) {
-    for (const auto& [node, coverage] : nodes_) {
+  void add_coverage_gaps(Duration start_margin, NodeSelection selection) {
+    for (const std::string& node : call_.get_nodes(selection)) {
+      const CallCoverage& coverage = nodes_.at(node);
       const bool has_start =
           coverage.get_captured_ranges().contains_range({window_.start - start_margin, window_.start + 1});
       add_uncovered_ranges(
@@ -538,12 +539,14 @@ std::vector<pb::ManifestGap> find_gaps_until(const Call& call, const CallEnd& en
   GapFinder finder(call, end, coverage, {call.get_start(), window_end},
                    find_possible_takeovers(call, end, coverage));
   finder.add_reported_gaps();
-  finder.add_coverage_gaps(kMaxClockDifference);
+  finder.add_coverage_gaps(kMaxClockDifference, NodeSelection::kProven);
   finder.add_binding_gaps();
   finder.add_undecoded_traffic_gaps();
   finder.add_signaling_outage_gaps();
   finder.add_failover_gaps();
   finder.add_relay_outage_gaps();
+  // The outage of a node that may not have carried the call needs no entry inside a gap on all nodes.
+  finder.add_coverage_gaps(kMaxClockDifference, NodeSelection::kPossible);
   finder.add_takeover_gaps();
   if (call.has_deleted_leg) {
     finder.add_call_gap({call.get_start() - kMaxHiddenDuration, end.time + kMaxHiddenDuration},
@@ -581,7 +584,7 @@ std::vector<pb::ManifestGap> find_input_gaps(const Call& call, const CallEnd& en
                             std::min(end.time + kTailDuration, input_range.end)};
   GapFinder finder(call, end, coverage, window, find_reported_takeovers(call, end, coverage));
   finder.add_reported_gaps();
-  finder.add_coverage_gaps(0);
+  finder.add_coverage_gaps(0, NodeSelection::kPossible);
   finder.add_binding_gaps();
   finder.add_undecoded_traffic_gaps();
   finder.add_takeover_gaps();

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "records/links.h"
 #include "unit/manifest/test_records.h"
 
 namespace callcap {
@@ -14,6 +15,20 @@ TEST(CallTest, LegWithTheInviteStaysTheRootIfANodeWithoutStateLinksItToAnAlias) 
   const pb::Record receipt = alias.make_receipt("relay", 1);
   const pb::Record link = original.make_link(pb::LinkRecord::PARENT, alias);
   const std::vector<Call> calls = assemble_calls({&state, &receipt, &link});
+  ASSERT_EQ(calls.size(), 1u);
+  EXPECT_EQ(calls[0].get_root().id, original.get_id());
+  EXPECT_FALSE(calls[0].is_start_missed());
+}
+
+TEST(CallTest, LegWithTheInviteStaysTheRootIfAnAliasWithReversedTagsStartsAtItsAnswer) {
+  const TestLeg original{.call_id = "a", .start = kDay};
+  const TestLeg alias{.call_id = "a", .start = kDay + kSecond, .from_tag = "callee"};
+  const pb::Record state = original.make_state("gateway", alias.start);
+  pb::Record reversal = alias.make_link(pb::LinkRecord::RELATED, original);
+  reversal.mutable_link()->set_evidence(std::string(kReversedTagsEvidence));
+  const pb::Record receipt = alias.make_receipt("relay", 1);
+  const pb::Record link = original.make_link(pb::LinkRecord::PARENT, alias);
+  const std::vector<Call> calls = assemble_calls({&state, &reversal, &receipt, &link});
   ASSERT_EQ(calls.size(), 1u);
   EXPECT_EQ(calls[0].get_root().id, original.get_id());
   EXPECT_FALSE(calls[0].is_start_missed());

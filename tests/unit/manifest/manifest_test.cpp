@@ -1363,6 +1363,19 @@ TEST_F(ManifestTest, RelayOutageAffectsOtherNodesOnlyIfMediaMayContinue) {
   EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("other relay_outage 41 67"));
 }
 
+TEST_F(ManifestTest, OutageOfANodeThatOnlyWithheldPacketsIsNotRepeatedInsideAGapOnAllNodes) {
+  add_answered_call(30);
+  add_bye(30);
+  add_relay_gap(31, 32).set_reason("ambiguous");
+  records.back().set_node("other");
+  set_coverage("other", {{-1000, 45}, {46, 1000}});
+  EXPECT_THAT(describe_gaps(build_single_manifest()),
+              ElementsAre("other ambiguous 31 32", "other node_down 45 46"));
+  set_coverage("relay", {{-1000, 32}, {33, 1000}});
+  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("other relay_outage 32 67"));
+  EXPECT_THAT(describe_gaps(build_single_manifest()), testing::Not(Contains("other node_down 45 46")));
+}
+
 TEST_F(ManifestTest, RelayThatLacksABindingMayForwardStaleMediaToAnyNode) {
   add_answered_call(30);
   add_bye(30);
