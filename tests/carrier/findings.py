@@ -1,6 +1,12 @@
 """Compares a manifest's findings with the audio that the call's endpoints received."""
 
+from collections import Counter, defaultdict
+from itertools import accumulate, pairwise
+from statistics import median_low
+
 from tests.carrier import frames
+from tests.carrier.capture_files import parse_time
+from tests.carrier.media import MARKER, PAYLOAD_TYPES
 from tests.carrier.plan import CALLEE, FAULT_RECEIVERS
 
 DIRECTIONS = ("caller_to_callee", "callee_to_caller")
@@ -21,6 +27,10 @@ MAX_LOST_PACKET_COUNT = 4
 # An endpoint that sends this late has an outage of its own, so its call has no defined findings.
 MAX_LATENESS_SECONDS = 0.5
 MIN_STALL_SECONDS = 0.2
+JITTER_BUFFER_SECONDS = 0.1
+MIN_LATE_AUDIO_SECONDS = 0.5
+AUDIO_PAYLOAD_TYPES = {PAYLOAD_TYPES[codec] for codec in ("PCMU", "PCMA", "G729")}
+CLOCK_RATE = 8000
 # These describe another call's stream, which does not keep a call's own audio from arriving.
 FOREIGN_STREAM_KINDS = {"foreign_stream", "foreign_stream_forwarded"}
 
@@ -60,17 +70,51 @@ def has_effective_fault(record):
     return affected_share < (0.6 if fault == "stops_sending" else 0.01) and other_share > 0.99
 
 
+def measure_late_packets(stream):
+    """Yields the start of the stall, the delay and the duration in seconds of each late packet.
+
+    `stream` maps RTP timestamps to arrival times, in order of arrival. A delay is relative to the fastest
+    packets both before and after, so a lasting offset of the timestamps is none. A stall starts at the last
+    packet that is not late.
+    """
+    origin = next(iter(stream)) - 2**31  # The timestamps wrap around.
+    media_times = [(timestamp - origin) % 2**32 / CLOCK_RATE for timestamp in stream]
+    transit_times = [time - media_time for time, media_time in zip(stream.values(), media_times)]
+    earlier_minima = accumulate(transit_times, min)
+    later_minima = reversed(list(accumulate(reversed(transit_times), min)))
+    packet_seconds = median_low([later - earlier for earlier, later in pairwise(sorted(media_times))] or [0])
+    stall_start = None
+    for time, transit_time, *minima in zip(stream.values(), transit_times, earlier_minima, later_minima):
+        if (delay := transit_time - max(minima)) > JITTER_BUFFER_SECONDS:
+            yield stall_start, delay, packet_seconds
+        else:
+            stall_start = time
+
+
 def has_stall(recording, call, finding):
-    """Returns whether the RTP on the hop of `finding` pauses within a talkspurt."""
-    host, port = finding["destination"].split(":")
-    last_times = {}
+    """Returns whether the stalls that start in the range of `finding` make enough audio late on its hop."""
+    streams = defaultdict(dict)
     for interface, offset, frame in recording.read_frames(call):
-        if frames.get_protocol_name(frame) == "rtp" and frames.get_destination(frame) == (host, int(port)):
-            time, key = recording.files[interface].get_time(offset), (interface, frame[50:54])
-            if time - last_times.get(key, time) >= MIN_STALL_SECONDS and not frame[43] & 0x80:
-                return True
-            last_times[key] = time
-    return False
+        hop = [f"{host}:{port}" for host, port in (frames.get_source(frame), frames.get_destination(frame))]
+        if (
+            interface.startswith(f"{finding['node']}/")
+            and frames.get_protocol_name(frame) == "rtp"
+            and hop == [finding["source"], finding["destination"]]
+            and frame[43] & ~MARKER in AUDIO_PAYLOAD_TYPES
+        ):
+            arrival_time = recording.files[interface].get_time(offset)
+            streams[interface, frame[50:54]].setdefault(int.from_bytes(frame[46:50]), arrival_time)
+    start, end = parse_time(finding["start"]), parse_time(finding["end"])
+    max_delays, late_seconds = Counter(), Counter()
+    for (interface, _), stream in streams.items():
+        for stall_start, delay, packet_seconds in measure_late_packets(stream):
+            if start <= stall_start <= end:
+                max_delays[interface] = max(max_delays[interface], delay)
+                late_seconds[interface] += packet_seconds
+    return any(
+        max_delays[interface] >= MIN_STALL_SECONDS and seconds >= MIN_LATE_AUDIO_SECONDS
+        for interface, seconds in late_seconds.items()
+    )
 
 
 def is_confirmed(recording, call, finding):

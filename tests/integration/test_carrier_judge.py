@@ -9,7 +9,7 @@ from collections import Counter
 from types import SimpleNamespace
 
 import pytest
-from synthetic_call import SyntheticCall, encode_udp
+from synthetic_call import START_SECONDS, SyntheticCall, encode_udp
 
 from tests.carrier.capture_files import read_dumps
 from tests.carrier.findings import find_wrong_findings
@@ -141,6 +141,53 @@ def test_wrong_latch_replaces_the_cause_only_if_it_took_the_audio(ssrc, seconds,
         {"kind": kind, "direction": "caller_to_callee", "destination": "198.18.0.2:20000"} for kind in kinds
     ]
     assert bool(list(find_wrong_findings(recording, 0, findings))) == is_missed
+
+
+def stall_packets(*stalls):
+    """Returns a map of send times to arrival times. Each of `stalls` is a start and an end."""
+    return lambda time: next((end for start, end in stalls if start <= time < end), time)
+
+
+@pytest.mark.parametrize(
+    "get_arrival_time, overrides, is_confirmed",
+    [
+        pytest.param(stall_packets((6, 7)), {}, True, id="long_stall"),
+        pytest.param(stall_packets((9.9, 11)), {}, True, id="stall_that_outlasts_the_range"),
+        pytest.param(stall_packets((6, 6.4), (8, 8.4)), {}, True, id="two_short_stalls"),
+        pytest.param(stall_packets((6, 6.4)), {}, False, id="one_short_stall"),
+        pytest.param(stall_packets((2, 3)), {}, False, id="stall_before_the_range"),
+        pytest.param(stall_packets((11, 12)), {}, False, id="stall_after_the_range"),
+        pytest.param(stall_packets((6, 7)), {"source": "198.18.0.98:40002"}, False, id="other_source"),
+        pytest.param(stall_packets((6, 7)), {"node": "gw2"}, False, id="other_node"),
+        pytest.param(lambda time: None if 6 <= time < 7 else time, {}, False, id="loss"),
+        pytest.param(lambda time: time + (time >= 6), {}, False, id="sender_that_does_not_catch_up"),
+        pytest.param(lambda time: time + 0.15 * (6 <= time < 8), {}, False, id="delay_without_a_stall"),
+    ],
+)
+def test_late_packets_need_late_audio_on_their_hop_and_in_their_range(
+    get_arrival_time, overrides, is_confirmed
+):
+    call = SyntheticCall(15)
+    call.caller.send_rtp(0, 15)
+    call.packets = [(get_arrival_time(time), packet) for time, packet in call.packets]
+    call.packets = [(time, packet) for time, packet in call.packets if time is not None]
+    packets = call.list_frames()
+    recording = SimpleNamespace(
+        records=[{"plan": {"fault": None}, "audio": [], "max_lateness_seconds": 0, "one_sided_seconds": 0}],
+        read_frames=lambda _: [("gw1/eth0", index, packet.frame) for index, packet in enumerate(packets)],
+        files={"gw1/eth0": SimpleNamespace(get_time=lambda index: packets[index].time / 1e6)},
+    )
+    finding = {
+        "kind": "late_packets",
+        "message": "",
+        "node": "gw1",
+        "source": "198.18.0.98:40000",
+        "destination": "198.18.0.2:20000",
+        "start": format_time(START_SECONDS + 5),
+        "end": format_time(START_SECONDS + 10),
+    }
+    violations = dict(find_wrong_findings(recording, 0, [finding | overrides]))
+    assert list(violations) == ([] if is_confirmed else ["false_finding/late_packets"])
 
 
 @pytest.mark.parametrize(
