@@ -133,7 +133,7 @@ TEST_F(ControlTest, OldRelayAddressLinksOnlyWithCommonNumber) {
   const TestDialog other{kGatewayHop, "other"};
   const std::string sdp = format_sdp("198.18.1.9:30002");
   send_datagram(other.flow, absl::StrReplaceAll(other.format_invite(sdp), {{"@", "99@"}}));
-  EXPECT_THAT(get_links("proxy", other), IsEmpty());
+  EXPECT_THAT(get_links("proxy", other), ElementsAre("RELATED a relay_session gap"));
   EXPECT_THAT(get_gap_reasons("proxy", other), testing::SizeIs(1));
   EXPECT_THAT(get_gap_reasons("proxy", incoming), testing::SizeIs(1));
   const TestDialog child{kGatewayHop, "child"};

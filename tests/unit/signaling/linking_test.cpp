@@ -88,8 +88,10 @@ TEST_F(LinkingTest, OutsidePeerCannotJoinAnotherCall) {
   const TestDialog child{.flow = kGatewayHop, .call_id = "child", .headers = other.headers};
   send_invite(child);
   for (const char* node : {"proxy", "tap"}) {
-    EXPECT_THAT(get_links(node, other), IsEmpty());
-    EXPECT_THAT(get_links(node, child), IsEmpty());
+    // `child` may name `incoming`, or have copied the header of `other`.
+    EXPECT_THAT(get_links(node, other), ElementsAre("RELATED child parent_header gap"));
+    EXPECT_THAT(get_links(node, child),
+                ElementsAre("RELATED a-b2b_1 parent_header gap", "RELATED a parent_header gap"));
   }
 }
 
@@ -110,8 +112,7 @@ TEST_F(LinkingTest, MediaAddressOfLegWhoseEndMayBeLostLinksNothing) {
   advance_time(kMinute);
   const TestDialog other{kGatewayHop, "b"};
   send_invite(other, format_sdp("198.18.1.9:30002"));
-  EXPECT_THAT(get_links("proxy", other), IsEmpty());
-  EXPECT_THAT(get_links("proxy", other, /*has_gap=*/true), ElementsAre("RELATED a numbers_and_time"));
+  EXPECT_THAT(get_links("proxy", other), ElementsAre("RELATED a numbers_and_time gap"));
 }
 
 TEST_F(LinkingTest, NumbersChooseBetweenPendingCallsWithOneCallId) {
@@ -130,10 +131,12 @@ TEST_F(LinkingTest, LegOfEitherOfTwoEqualCallsGivesEachAGap) {
   const TestDialog redial{.flow = kCallerHop, .from_tag = "other-caller"};
   outgoing = {kGatewayHop, "a-b2b_1"};
   for (const TestDialog& dialog : {incoming, redial, outgoing}) send_invite(dialog);
-  for (const TestDialog& dialog : {incoming, redial, outgoing}) {
-    EXPECT_THAT(get_links("proxy", dialog), IsEmpty());
+  for (const TestDialog& dialog : {incoming, redial})
+    EXPECT_THAT(get_links("proxy", dialog), ElementsAre("RELATED a-b2b_1 call_id_suffix gap"));
+  EXPECT_THAT(get_links("proxy", outgoing),
+              ElementsAre("RELATED a call_id_suffix gap", "RELATED a call_id_suffix gap"));
+  for (const TestDialog& dialog : {incoming, redial, outgoing})
     EXPECT_THAT(get_gap_reasons("proxy", dialog), ElementsAre("unlinked_leg"));
-  }
 }
 
 TEST_F(LinkingTest, CallWhoseRejectionMayBeLostIsAParentOnlyWithEqualNumbersAndALaterMessage) {
@@ -143,15 +146,16 @@ TEST_F(LinkingTest, CallWhoseRejectionMayBeLostIsAParentOnlyWithEqualNumbersAndA
   const TestDialog other{
       .flow = kGatewayHop, .call_id = "a-b2b_1", .headers = "To: <sip:442012345678@host>\r\n"};
   send_invite(other);
-  EXPECT_THAT(get_links("proxy", other), IsEmpty());
+  EXPECT_THAT(get_links("proxy", other), ElementsAre("RELATED a call_id_suffix gap"));
   outgoing = {kGatewayHop, "a-b2b_2"};
   send_invite(outgoing);
-  EXPECT_THAT(get_links("proxy", outgoing), IsEmpty());
+  EXPECT_THAT(get_links("proxy", outgoing), ElementsAre("RELATED a call_id_suffix gap"));
   for (const TestDialog& dialog : {incoming, outgoing})
     EXPECT_THAT(get_gap_reasons("proxy", dialog), ElementsAre("unlinked_leg"));
   send_response(incoming, 180);
   send_response(outgoing, 200);
-  EXPECT_THAT(get_links("proxy", outgoing), ElementsAre("PARENT a call_id_suffix"));
+  EXPECT_THAT(get_links("proxy", outgoing),
+              ElementsAre("RELATED a call_id_suffix gap", "PARENT a call_id_suffix"));
 }
 
 TEST_F(LinkingTest, ProxyPublishesAReplacementThatTheNextHopReportedFirst) {
@@ -195,7 +199,7 @@ TEST_F(LinkingTest, SharedValueProvesNothingAfterCaptureLoss) {
   nodes["proxy"].tracker->add_signaling_loss({now, now + kMillisecond});
   const TestDialog child{.flow = kGatewayHop, .call_id = "c", .headers = incoming.headers};
   send_invite(child);
-  EXPECT_THAT(get_links("proxy", child), IsEmpty());
+  EXPECT_THAT(get_links("proxy", child), ElementsAre("RELATED a numbers_and_time gap"));
 }
 
 TEST_F(LinkingTest, SharedValueLinksAFailoverAfterCaptureLoss) {
@@ -211,7 +215,7 @@ TEST_F(LinkingTest, SharedValueLinksAFailoverAfterCaptureLoss) {
   send_invite(other);
   outgoing.call_id = "d";
   send_invite(outgoing, sdp);
-  EXPECT_THAT(get_links("proxy", other), IsEmpty());
+  EXPECT_THAT(get_links("proxy", other), ElementsAre("RELATED a numbers_and_time gap"));
   EXPECT_THAT(get_links("proxy", outgoing), ElementsAre("PARENT a icid"));
 }
 
@@ -219,8 +223,7 @@ TEST_F(LinkingTest, NilSessionIdAndEqualNumbersOnlyRelateCalls) {
   incoming.headers = fmt::format("Session-ID: {:032}\r\n", 0);
   outgoing = {.flow = kGatewayHop, .call_id = "b", .headers = incoming.headers};
   offer_call();
-  EXPECT_THAT(get_links("proxy", outgoing), IsEmpty());
-  EXPECT_THAT(get_links("proxy", outgoing, /*has_gap=*/true), ElementsAre("RELATED a numbers_and_time"));
+  EXPECT_THAT(get_links("proxy", outgoing), ElementsAre("RELATED a numbers_and_time gap"));
 }
 
 TEST_F(LinkingTest, DirectMediaLinksLegsOfB2bua) {
@@ -353,10 +356,12 @@ TEST_F(LinkingTest, LegIsLinkedOnceItsCandidatesProveToBeOneCall) {
     dialog.headers = "X-CID: a\r\n";
     send_invite(dialog);
   }
-  EXPECT_THAT(get_links("proxy", last), IsEmpty());
+  EXPECT_THAT(get_links("proxy", last),
+              ElementsAre("RELATED c parent_header gap", "RELATED a parent_header gap"));
   delays_peer_items = false;
   send_response(last, 180);
-  EXPECT_THAT(get_links("proxy", last), ElementsAre("PARENT c parent_header"));
+  EXPECT_THAT(get_links("proxy", last), ElementsAre("RELATED c parent_header gap",
+                                                    "RELATED a parent_header gap", "PARENT c parent_header"));
 }
 
 // Flow I of RFC 3725.

@@ -119,15 +119,14 @@ pb::LegRecord TrackerFixture::get_leg_state(const std::string& node, const TestD
   return state;
 }
 
-std::vector<std::string> TrackerFixture::get_links(const std::string& node, const TestDialog& dialog,
-                                                   bool has_gap) {
+std::vector<std::string> TrackerFixture::get_links(const std::string& node, const TestDialog& dialog) {
   std::vector<std::string> links;
   for (const pb::Record& record : get_records(node, pb::Record::kLink)) {
     const pb::LinkRecord& link = record.link();
     if (from_proto(record.leg()) != dialog.get_leg() || link.relation() == pb::LinkRecord::CHILD) continue;
-    if (link.evidence() == kReversedTagsEvidence || (link.gap_key() != 0) != has_gap) continue;
-    links.push_back(fmt::format("{} {} {}", pb::LinkRecord::Relation_Name(link.relation()),
-                                link.other_call_id(), link.evidence()));
+    if (link.evidence() == kReversedTagsEvidence) continue;
+    links.push_back(fmt::format("{} {} {}{}", pb::LinkRecord::Relation_Name(link.relation()),
+                                link.other_call_id(), link.evidence(), link.gap_key() == 0 ? "" : " gap"));
   }
   return links;
 }

@@ -78,9 +78,9 @@ class TrackerFixture : public testing::Test {
   // The following return what a node has output, after the delay of its records.
   std::vector<pb::Record> get_records(const std::string& node, pb::Record::FactCase fact);
   pb::LegRecord get_leg_state(const std::string& node, const TestDialog& dialog);
-  // Each is "<relation> <Call-ID> <evidence>", for parents and related legs or, with `has_gap`, for the legs
+  // Each is "<relation> <Call-ID> <evidence>", for parents and related legs. The suffix " gap" marks a leg
   // that may be of the same call.
-  std::vector<std::string> get_links(const std::string& node, const TestDialog& dialog, bool has_gap = false);
+  std::vector<std::string> get_links(const std::string& node, const TestDialog& dialog);
   std::set<std::string> get_gap_reasons(const std::string& node, const TestDialog& dialog);
   // Each is "<local port>-<peer port>".
   std::set<std::string> get_open_bindings(const std::string& node);
