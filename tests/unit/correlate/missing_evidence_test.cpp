@@ -37,9 +37,7 @@ class DirectDialogTest : public MissingEvidenceTest {
  protected:
   DirectDialogTest() {
     reuse_caller_port();
-    Call earlier = make_call(3);
-    earlier.caller_number = 300;
-    fabric.send_call(0, 3, earlier, 30);  // The gateway states that it only carries media.
+    fabric.send_call(0, 3, make_call(3), 30);  // The gateway states that it only carries media.
   }
 
   void send_proxied_setup() {
@@ -244,11 +242,15 @@ class MultiHopSetupTest : public DirectDialogTest {
     send_message(end + 0.01, call, SipStep::kByeResponse, {path.back(), path.front()});
   }
 
-  void expect_exact_calls_after_partition(const std::vector<Endpoint>& path) {
+  void send_calls_during_partition(const std::vector<Endpoint>& path) {
     send_call(3, 10, first, path, 10);
     send_call(14, 25, next, {path.front(), path.back()}, 20);
     fabric.get_node(kGateway).partition = get_range(2.5, 30);
     fabric.run_until(100);
+  }
+
+  void expect_exact_calls_after_partition(const std::vector<Endpoint>& path) {
+    send_calls_during_partition(path);
     expect_exact_call(fabric, first);
     expect_exact_call(fabric, next);
   }
@@ -258,8 +260,17 @@ TEST_F(MultiHopSetupTest, InboundCallThroughTwoProxiesIsExact) {
   expect_exact_calls_after_partition({caller, proxy, make_endpoint(kOtherProxy, 5060), gateway});
 }
 
-TEST_F(MultiHopSetupTest, OutboundCallThroughTwoProxiesIsExact) {
-  expect_exact_calls_after_partition({gateway, proxy, make_endpoint(kOtherProxy, 5060), caller});
+// The gateway originates `first` at the end of a call that it has received with the same two numbers.
+TEST_F(MultiHopSetupTest, OutboundCallThroughTwoProxiesHasOnlyTheGapOfAPossibleParent) {
+  send_calls_during_partition({gateway, proxy, make_endpoint(kOtherProxy, 5060), caller});
+  expect_no_foreign_packet_or_silent_loss(first);
+  EXPECT_EQ(fabric.check_call(first).withheld_count, 0);
+  EXPECT_EQ(fabric.check_call(first).gap_count, 1);
+  const std::vector<pb::Record> gaps = fabric.get_records(first, kGateway, pb::Record::kGap);
+  ASSERT_EQ(gaps.size(), 1);
+  EXPECT_EQ(gaps[0].gap().reason(), "unlinked_leg");
+  EXPECT_FALSE(gaps[0].gap().is_resolved());
+  expect_exact_call(fabric, next);
 }
 
 TEST_F(MultiHopSetupTest, CallThroughAProxyAndAnOutsideHostIsExact) {
