@@ -17,8 +17,14 @@ HEADERS = {name: fields.get("invite_headers", "From:").split(":")[0] for name, f
 
 
 def assert_related_parts(capture: LabelledCapture, directory: Path, dump_count: int | None = None) -> None:
-    """Without an option, each part of a call must have a gap and list another part."""
-    capture.write_case(directory, allow_gaps=True)
+    """Without an option, each part of a call must have a gap and list another part.
+
+    If `dump_count` is the number of calls, the dumps must be exact and have no gap.
+    """
+    if dump_count == len(capture.call_ids):
+        capture.assert_dumps(directory)
+        return
+    capture.write_case(directory, allow_gaps=False)
     assert_dumps_match_labels(directory, directory / "parts", allow_split=True)
     assert dump_count in (None, len(list((directory / "parts").glob("*.json"))))
 
