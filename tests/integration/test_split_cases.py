@@ -1,7 +1,7 @@
 """Runs `callcap split` on tests/data/split-cases and tests/data/recordings."""
 
 import json
-from collections import defaultdict, namedtuple
+from collections import Counter, defaultdict, namedtuple
 from datetime import datetime
 from pathlib import Path
 
@@ -123,19 +123,25 @@ class LabelledInput:
         return [f"call {call.name}: {line}" for line in lines]
 
 
-def find_differences_of_parts(labelled_input, calls, dumps):
+def find_differences_of_parts(labelled_input, calls, dumps, allow_gaps):
     """Compares calls that may have several dumps, each with gaps and another in `related_calls`."""
     all_call_ids = {call_id for call in calls for call_id in call.call_ids}
-    differences = [f"no dump has {call_id}" for call_id in all_call_ids
-                   if not any(call_id in dump.manifest["call_ids"] for dump in dumps)]
-    for dump in dumps:
-        call_ids = set(dump.manifest["call_ids"])
-        call = next(call for call in calls if call.call_ids & call_ids)
-        part = call._replace(call_ids=call.call_ids & call_ids)
-        differences += labelled_input.find_differences(part, dump, all_call_ids - call.call_ids, True)
-        related_ids = {related["call_id"] for related in dump.manifest["related_calls"]}
-        if part.call_ids != call.call_ids and not related_ids & call.call_ids:
-            differences.append(f"call {call.name}: the dump of {call_ids} lists no other part as related")
+    dump_counts = Counter(call_id for dump in dumps for call_id in set(dump.manifest["call_ids"]))
+    differences = [f"{dump_counts[call_id]} dumps have {call_id}, expected 1" for call_id in all_call_ids
+                   if dump_counts[call_id] != 1]
+    differences += [f"the dump of {dump.manifest['call_ids']} is of no call" for dump in dumps
+                    if all_call_ids.isdisjoint(dump.manifest["call_ids"])]
+    for call in calls:
+        parts = [dump for dump in dumps if call.call_ids.intersection(dump.manifest["call_ids"])]
+        if missing_packets := call.packets.difference(*(dump.frame_ids for dump in parts)):
+            differences.append(f"call {call.name}: {len(missing_packets)} packets are in no part")
+        for dump in parts:
+            part = call._replace(call_ids=call.call_ids.intersection(dump.manifest["call_ids"]))
+            related_ids = {related["call_id"] for related in dump.manifest["related_calls"]}
+            differences += labelled_input.find_differences(part, dump, all_call_ids - call.call_ids,
+                                                           allow_gaps or bool(related_ids))
+            if len(parts) > 1 and not related_ids & (call.call_ids - part.call_ids):
+                differences.append(f"call {call.name}: the dump of {part.call_ids} lists no other part")
     return differences
 
 
@@ -149,7 +155,7 @@ def assert_dumps_match_labels(case_directory: Path, output_directory: Path, **ov
     calls = [merge_expected_calls(entries)
              for entries in ([expected["calls"]] if is_merged else [[entry] for entry in expected["calls"]])]
     if expected.get("allow_split"):
-        differences = find_differences_of_parts(labelled_input, calls, dumps)
+        differences = find_differences_of_parts(labelled_input, calls, dumps, expected["allow_gaps"])
         assert not differences, "\n".join(differences)
         return
     all_call_ids = {call_id for call in calls for call_id in call.call_ids}
