@@ -65,6 +65,18 @@ bool is_reuse_after_refusal(std::span<const LegStart> refusals, std::span<const 
   return interval > kRingingTimeout;
 }
 
+// True if the last state of `leg` is a relay session without SIP that its node has shed as part of a call
+// which includes `next`. That call's HEP copies arrived after its next session began.
+bool is_in_shed_overlap(const CallLeg& leg, const LegStart& next, RecordSpan records) {
+  if (leg.states.empty() || !leg.states.back()->leg_state().attempts().empty()) return false;
+  const pb::Record& session = *leg.states.back();
+  return std::ranges::any_of(records, [&](const pb::Record* record) {
+    const pb::ShedRecord& refusal = record->shed();
+    return refusal.invite_time() >= next.time && refusal.invite_time() > record->time() &&
+           refusal.invite_node() == session.node() && record->time() == session.leg_state().start();
+  });
+}
+
 // Returns the time of the answer in `state`, or of its first message in an established dialog, or 0.
 Timestamp find_dialog_start(const pb::LegRecord& state) {
   const bool has_dialog =
@@ -303,11 +315,13 @@ void split_legs(RecordSpan records, const ReversedStarts& reversed_starts, std::
   for (auto start = starts.begin(); start != starts.end(); ++start) {
     const pb::Record* record = start->record;
     const pb::LegRecord& state = record->leg_state();
-    if (state.is_start_missed()
-            ? follows_missed_invite(legs.back(), *record)
-            : is_reuse(legs.back(), *start) || precedes_reuse(legs.back(), {start, starts.end()}) ||
-                  follows_reversed_dialog(reversed_states, *start) ||
-                  is_reuse_after_refusal(refusals, {start, starts.end()})) {
+    const bool is_next_call = state.is_start_missed()
+                                  ? follows_missed_invite(legs.back(), *record)
+                                  : is_reuse(legs.back(), *start) ||
+                                        precedes_reuse(legs.back(), {start, starts.end()}) ||
+                                        follows_reversed_dialog(reversed_states, *start) ||
+                                        is_reuse_after_refusal(refusals, {start, starts.end()});
+    if (is_next_call && !is_in_shed_overlap(legs.back(), *start, records)) {
       const Timestamp boundary = find_scope_end(legs.back(), *start);
       legs.back().scope.end = boundary;
       legs.push_back({.id = id, .start = start->time, .scope = {boundary, kMaxTimestamp}});

@@ -100,7 +100,7 @@ def test_calls_whose_relay_sessions_precede_all_their_copies_are_shed(tmp_path: 
     make_proxied_calls(20, 1, has_plain_hop=False).write_case(tmp_path, allow_gaps=True)
     manifests = split_manifests(tmp_path / "input", tmp_path / "calls")
     assert [(manifest["packet_count"], "shed" in {gap["reason"] for gap in manifest["gaps"]})
-            for manifest in manifests] == [(0, True)] * 3  # The first session was published by itself.
+            for manifest in manifests] == [(0, True)] * 2
 
 
 @pytest.mark.parametrize("media_host", [SERVER, RELAY])
