@@ -135,3 +135,29 @@ These stay as they were:
 - A call without a BYE whose media nodes are all down has its 60 s from their return.
 - Default live runs allow a loss window of 2 s. The simulation and the full-size runs check 250 ms.
 - `signaling_outage` and `state_lost` gaps may outlast their outage until the end of the call.
+
+## Review of the changes from 3dd6bfa to 03f51e1
+
+A model that wrote none of the code read every change to an existing test, checker, harness, `expected.json` and the `Makefile`.
+It ran no test suite, only `callcap split` on four inputs. Another model repaired the six weakened checks. The verdicts are model-labelled.
+
+| Change | Verdict | Repair or reason |
+|---|---|---|
+| `test_split_late_hep.py`: two shed calls have 3 entries, not 2 | **Hid a fault.** A relay session was listed beside the call of its late copies | 2 again. The index joins a session to the call with which its node shed it. As in 0.4.0, the second entry starts at its late copy |
+| Carrier judge: `has_stall` confirms `late_packets` | **Weaker:** one pause of 0.2 s at any time, even from lost packets, confirmed a finding that needs 0.5 s of late audio | It compares arrival times with RTP timestamps on the finding's node and hop. It needs a stall of 0.2 s and 0.5 s of audio that is over 100 ms late, from stalls that start in the finding's range. A loss, one short stall and a stall outside the range give `false_finding` in tests |
+| `get_links` omits links with a gap | **Weaker:** no assertion saw a wrong `RELATED` link with a gap | It lists them with the suffix `gap`. Seven more tests name theirs, all between a leg and a possible parent. No fault found |
+| `DirectDialogTest`: the earlier call has other numbers | **Weaker:** it changed the workload of 17 outage and partition tests | The numbers are restored, and 16 pass unchanged. Where the gateway originates the call, the test expects exactly one `unlinked_leg` gap and no missing packet |
+| `test_split_constants.py`: linked calls use `assert_related_parts` | **Weaker:** it allowed gaps, which the old test forbade | Calls whose legs must all be linked must be exact and have no gap. No fault found |
+| `allow_split`, also for `challenge-merges-calls` | The split is specified, but the check was **weaker:** empty or duplicate parts passed if they had gaps, and `allow_gaps` was ignored | Each Call-ID must be in exactly one dump, and each packet in some part. `allow_gaps` applies to a dump without related calls. No fault found |
+| Three split cases and the tests of dialogs and constants use `--link-header` | Sound | Specified. They are as exact with the option, and also run without it |
+| Other numbers for unrelated calls in the transport and interoperability tests | Sound | Equal numbers now give a specified gap, which has its own tests |
+| `NgStreamTest` expects an `encrypted` gap, and `rtpengine-stalled-relay` requires `late_packets` | Sound | F8 and F11. Both expectations are exact |
+| Live fault tests: the store role leaves the voice machines | Sound | Specified. Limits, times and seeds are unchanged. The clock test still has wrong clocks on 3 of 6 stores. The overload test gains 2 stores, with equal budgets. The ThreadSanitizer and upgrade tests keep the combined layout |
+| Audit: the faulty relay stays on the old port, and `delete` has `include_kept` | Sound | The traffic was wrong: it never had the fault that the check requires |
+| Simulation: dedicated layout, choice of nodes, no store metric without that role | Sound | By reading, existing seeds draw the same plans and nodes |
+| Generator and `test_split_properties.py` | Sound | New features have the share 0, and the same 74 are sampled. No fault test uses the carrier audio, whose startup time grew |
+| Budget exemption and expected failures removed; `peer_refused` fails a run | Sound | Stricter |
+| Deleted tests of running 0.3.0 nodes; the upgrade starts from 0.4.0 | Sound | Their code is deleted. The upgrade's assertions are unchanged, and stored calls of both releases have a test |
+| Kept calls, the order of worst calls, a repeated parameter, alert rules, renamed interfaces | Sound | Specified or mechanical, and as strict |
+| `Makefile` and cached clang-tidy | Sound | Complementary filters divide the same unit, sanitizer and integration tests. Lint, fuzzing and simulation still run |
+| New tests | Sound | A scan found an assertion or a checking helper in each test of the new files |
