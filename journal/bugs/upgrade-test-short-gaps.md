@@ -43,3 +43,5 @@ With 3dd6bfa as the previous release, the unchanged test failed in 3 of 7 runs. 
 |---|---|---|
 | `node_down` on a gateway that did not carry the call, in 3 calls | The relay stopped just as the port's next call began, so the gateway withheld packets of which this call was a candidate. Its own restart was then listed, inside the `relay_outage` gap that already covered all nodes | The coverage gaps of such a node are added last, and so only where no gap covers them |
 | `start_missed` before a call whose INVITE is in its dump, in 1 call | A proxy without state met the dialog at its answer and announced the reversed tags. That alias did not start *after* the answer on the gateway's clock, so a relay without state made it the root | An alias with reversed tags is always the child of the answered leg, whatever the times |
+
+With both fixes, the scenario had no violation in 8 of 8 runs.

@@ -33,7 +33,7 @@ struct DeferredTrack {
   bool is_part = false;
   uint32_t first_index = 0;
   bool is_claimed = false;  // A claimed part stays until the other ranges of its slice are final.
-  Track track;  // Has no packets once they are stored, or if a restored checkpoint omitted them.
+  Track track;              // Has no packets once they are stored, or if a restored checkpoint omitted them.
   SharedBytes payloads;
 
   int64_t get_slice() const { return callcap::get_slice(range.start); }
