@@ -25,3 +25,5 @@ both with gaps, if an outage hides a retry and the dialog reappears over 37 s af
 
 **What no capture decides** is in [outage-hides-outcome-and-next-invite](outage-hides-outcome-and-next-invite.md) and
 [repeated-dialog-after-outage](repeated-dialog-after-outage.md).
+
+**Since [instances](../call-instances.md).** A new record joins a call without identifiers only if the two overlap: `InstanceDeletionTest.CallWithAMissedInviteSurvivesACallWithoutIdentifiersOrABye`.

@@ -1,6 +1,6 @@
 # A B2BUA's next callee is a second call if one proxy carries both sides
 
-**Found by** a tester of the fixes, a model. Open. [transparent-b2bua-bye](transparent-b2bua-bye.md) is incomplete. The route is caller,
+**Found by** a tester of the fixes, a model. [transparent-b2bua-bye](transparent-b2bua-bye.md) is incomplete. The route is caller,
 proxy, B2BUA, the same proxy, callee, with one Call-ID and From tag. The callee sends BYE, and the B2BUA calls another. There are two dumps
 and no gap, if the caller was still unanswered or had the first callee's To tag.
 
@@ -9,3 +9,5 @@ and no gap, if the caller was still unanswered or had the first callee's To tag.
 No fix was attempted.
 
 **Test.** `test_next_callee_through_the_callers_proxy_has_one_dump`, an expected failure. With a Call-ID per leg, it passes.
+
+**Later fix.** Fixed. Each attempt has the side of its user agent's Via, so a BYE on any hop ends one side. The test is in `test_split_proxied_b2bua.py`.

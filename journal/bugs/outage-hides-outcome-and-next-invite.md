@@ -1,4 +1,4 @@
-# One outage hides a call's outcome and the next INVITE with its Call-ID and From tag (open)
+# One outage hides a call's outcome and the next INVITE with its Call-ID and From tag
 
 **Found by** `MissedSignalingTest`. If no other node sees the callee's side, the two calls count as one, and `delete` erases both.
 
@@ -16,3 +16,5 @@ is missed can for the same reason be listed as two.
 Separating the rest would split each call whose fork or retry is in an outage, which is far more common than a reused Call-ID.
 
 **Test.** `MissedSignalingTest.KnownIssueOutageHidesAnOutcomeAndTheNextInvite` is the expected failure.
+
+**Since [instances](../call-instances.md).** The two are separate, related calls with gaps, and a deletion erases one. `MissedSignalingTest` covers every outage, in place of the expected failure.

@@ -121,7 +121,8 @@ void add_matches(const RangeContext& context, bool is_source, BindingMatches& ma
     const std::optional<Phase> phase = find_phase(context, *binding, address);
     if (!phase || (address == AddressMatch::kLocalOnly && is_address_discovery(context, *binding))) return;
     matches.push_back(
-        {binding, *phase, address, is_source, phase == Phase::kActive ? context.start : binding->call.time});
+        {binding, *phase, address, is_source,
+         phase == Phase::kActive && !binding->is_inherited ? context.start : binding->call.time});
     if (address == AddressMatch::kLocalOnly && phase == Phase::kActive &&
         can_complete_pair(context, matches.back()))
       matches.back().address = AddressMatch::kOffer;

@@ -69,6 +69,7 @@ MediaBinding make_media_binding(Binding binding) {
           .is_relay_port = binding.is_relay_port,
           .is_forwarded = binding.is_forwarded,
           .is_originated = binding.is_originated,
+          .is_inherited = binding.is_inherited,
           .is_sender_off_route = binding.is_sender_off_route,
           .route_node = std::move(binding.route_node),
           .is_ended_by_message = binding.is_ended_by_message,

@@ -42,6 +42,7 @@ struct MediaBinding {
   bool is_relay_port = false;        // Relay control shows that `local` is a relay's.
   bool is_forwarded = false;         // See Binding.
   bool is_originated = false;        // This node sent the leg's first INVITE.
+  bool is_inherited = false;         // As in Binding.
   bool is_sender_off_route = false;  // The BYE and re-INVITEs can bypass `sender`.
   std::string route_node;            // If not empty, they reach this node instead.
   bool is_ended_by_message = false;  // See Binding.
@@ -80,8 +81,8 @@ struct MediaBinding {
   void serialize(auto& archive) {
     archive(id, call, local, local_rtcp, peer, peer_rtcp, signaling_address, range, call_start, answer_time,
             expired_media_time, is_tcp, is_relay_port, is_forwarded, is_originated, sender, is_shed,
-            is_encrypted, peer_party, media_type, rtp_maps, hep, is_sender_off_route, route_node,
-            is_ended_by_message, is_tapped);
+            is_encrypted, peer_party, media_type, rtp_maps, hep, is_inherited, is_sender_off_route,
+            route_node, is_ended_by_message, is_tapped);
   }
 };
 

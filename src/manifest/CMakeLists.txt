@@ -1,1 +1,2 @@
-callcap_add_module(manifest DEPENDS callcap_attribution callcap_findings callcap_fragment callcap_records)
+callcap_add_module(manifest
+  DEPENDS callcap_attribution callcap_call_model callcap_findings callcap_fragment callcap_records)

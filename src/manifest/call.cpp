@@ -359,6 +359,10 @@ const pb::Record* Call::find_refusal() const {
   return refusal;
 }
 
+bool Call::has_other_use(const CallLeg& leg) const {
+  return std::ranges::count(legs, leg.id, &CallLeg::id) > 1;
+}
+
 bool Call::is_start_missed() const { return get_root().is_start_missed(); }
 
 bool CallLeg::is_start_missed() const {
@@ -388,6 +392,7 @@ std::vector<Call> assemble_calls(std::vector<const pb::Record*> records, Timesta
   std::erase_if(records, [&](const pb::Record* record) { return deletions.hides_record(*record); });
   sort_and_deduplicate(records);
   const ReversedStarts reversed_starts = find_reversed_starts(records);
+  const ChildSpans child_spans = find_child_spans(records);
   std::vector<CallLeg> legs;
   for (auto first = records.begin(); first != records.end();) {
     const LegId id = from_proto((*first)->leg());
@@ -395,7 +400,7 @@ std::vector<Call> assemble_calls(std::vector<const pb::Record*> records, Timesta
                                    [&](const pb::Record* record) { return from_proto(record->leg()) != id; });
     if (!std::all_of(first, last, is_related_link)) {
       const size_t first_index = legs.size();
-      split_legs({first, last}, reversed_starts, legs);
+      split_legs({first, last}, reversed_starts, child_spans, legs);
       remove_expired_remainder(legs[first_index], removal_horizon);
     }
     first = last;

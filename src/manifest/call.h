@@ -22,6 +22,10 @@ struct CallLeg {
   std::string call_id;
   std::optional<LegId> parent;
   std::string parent_evidence;
+  // Set if this use of the LegId may be one call with the previous or the next one: the start of that call.
+  std::optional<Timestamp> undecided_start;
+  bool has_undecided_successor = false;
+  bool may_continue_deleted_call = false;
 
   // True if no node saw the first INVITE.
   bool is_start_missed() const;
@@ -64,6 +68,8 @@ struct Call {
   const CallLeg& find_dialog_root(const CallLeg& leg) const;
   // The earliest ShedRecord, except those of legs that joined the call after it was answered. Null if none.
   const pb::Record* find_refusal() const;
+  // False if `leg` is the only use of its LegId in the call.
+  bool has_other_use(const CallLeg& leg) const;
   // True if no node saw the first INVITE of the root leg.
   bool is_start_missed() const;
 };

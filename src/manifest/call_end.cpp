@@ -43,6 +43,8 @@ class CallEndFinder {
         CallEnd state_end = state.end() != 0 ? CallEnd{find_first_end(leg, *record), state.end_reason()}
                                              : infer_end(leg, *record);
         const bool is_retransmission = state_end.time < state.end();
+        if (state.has_open_side() && last_media_ > state_end.time + kMediaTrailDuration)
+          state_end.time = last_media_;
         const std::optional<Timestamp> missed_end = find_missed_end(leg, *record);
         has_missed_end |= missed_end && !is_retransmission;
         if (!is_retransmission)

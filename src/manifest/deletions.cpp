@@ -1,5 +1,6 @@
 #include "manifest/deletions.h"
 
+#include "call_model/instance.h"
 #include "manifest/reversed_starts.h"
 #include "manifest/timeouts.h"
 #include "records/conversions.h"
@@ -13,14 +14,30 @@ constexpr Duration kMaxHiddenDuration = kDay;
 // From the SIP message that ends a call to the command that deletes its relay session.
 constexpr Duration kMaxRelayCommandDelay = kSecond;
 
+Reuse compare_with_deleted_call(const DialogHistory& history, const pb::Record& record, bool is_reversed) {
+  const Instance deleted = read_instance(history);
+  return decide_reuse(collect_reuse_evidence({&deleted, 1}, read_instance(record, is_reversed)));
+}
+
+// True if the LegRecord `record`, whose start was missed, is not known to be of the deleted call.
+bool is_of_other_call(const DialogHistory& history, const pb::Record& record, bool is_reversed) {
+  if (!record.leg_state().is_instance()) return is_other_call(history, record.leg_state(), record.node());
+  // The deleted call had only relay sessions, which continue until a call starts.
+  if (history.last_time == 0 && history.answer_time == 0) return false;
+  return compare_with_deleted_call(history, record, is_reversed) != Reuse::kSameCall;
+}
+
 // A node that learns of a call late, or has lost its state, publishes no such record for it.
-bool starts_call(const pb::Record& record, Timestamp previous_end, const DialogHistory& history) {
+bool starts_call(const pb::Record& record, bool is_reversed, Timestamp previous_end,
+                 const DialogHistory& history) {
   if (record.has_leg_state())
-    return !record.leg_state().is_start_missed() || is_other_call(history, record.leg_state(), record.node());
+    return !record.leg_state().is_start_missed() || is_of_other_call(history, record, is_reversed);
   if (record.has_shed()) {
     // A partition can delay a refusal of the deleted call itself.
     const pb::ShedRecord& shed = record.shed();
     if (shed.invite_time() != 0 && shed.invite_time() < previous_end) return false;
+    // A shed call has no identifiers and no end, so any later message can be one of its own.
+    if (shed.invite_time() == 0 && history.last_time == 0) return false;
     return !shed.from_number().empty() || !shed.to_number().empty();
   }
   const pb::ExpectationRecord& session = record.expectation();
@@ -62,6 +79,17 @@ bool is_open_until(const CallLeg& leg, Timestamp time) {
   return leg.scope.end == time && leg.start > time - kMaxHiddenDuration &&
          std::ranges::none_of(leg.records, [](const pb::Record* record) {
            return record->has_seal() || record->leg_state().end() != 0;
+         });
+}
+
+// True if a transaction or dialog of `leg` is in the `history` of a tombstone. Earlier releases required
+// none.
+bool has_deleted_identifier(const CallLeg& leg, const DialogHistory& history) {
+  const Instance deleted = read_instance(history);
+  return leg.states.empty() || std::ranges::any_of(leg.states, [&](const pb::Record* record) {
+           const Instance instance = read_instance(*record);
+           return !record->leg_state().is_instance() || have_common_transaction(deleted, instance) ||
+                  have_common_dialog(deleted, instance);
          });
 }
 
@@ -135,7 +163,8 @@ Deletions::Deletions(std::span<const pb::Record* const> records) {
     for (auto [entry, last] = tombstones_.equal_range(leg); entry != last; ++entry) {
       TimeRange& range = entry->second.hidden_range;
       const Timestamp previous_end = entry->second.erased_until;
-      if (start >= range.start && starts_call(*record, previous_end, entry->second.history))
+      const bool is_reversed = from_proto(record->leg()) != leg;
+      if (start >= range.start && starts_call(*record, is_reversed, previous_end, entry->second.history))
         range.end = std::min(range.end, find_first_record_time(*record, previous_end) - kScopeMargin);
     }
   };
@@ -179,15 +208,34 @@ void Deletions::limit_scope(CallLeg& leg) const {
   }
 }
 
+bool Deletions::may_continue_deleted_call(const CallLeg& leg, const LegId& id) const {
+  const Timestamp time = id == leg.id ? leg.scope.start : leg.start - kScopeMargin;
+  const Tombstone* tombstone = find_tombstone(id, time - 1);
+  if (!tombstone) return false;
+  const DialogHistory& history = tombstone->history;
+  if (leg.states.empty()) {
+    return (history.answer_time == 0 || history.end == 0) &&
+           std::ranges::any_of(leg.records, [](const pb::Record* record) { return record->expectation().is_instance(); });
+  }
+  const pb::Record& first = *leg.states.front();
+  return first.leg_state().is_instance() && compare_with_deleted_call(history, first, id != leg.id) == Reuse::kUndecided;
+}
+
 void Deletions::mark_call(Call& call) const {
   if (tombstones_.empty()) return;
-  for (const CallLeg& leg : call.legs) {
+  for (CallLeg& leg : call.legs) {
+    leg.may_continue_deleted_call =
+        may_continue_deleted_call(leg, leg.id) || std::ranges::any_of(leg.records, [&](const pb::Record* record) {
+          return record->link().evidence() == kReversedTagsEvidence &&
+                 may_continue_deleted_call(leg, from_proto(record->link().other()));
+        });
     if (const auto named = named_legs_.find({leg.id, leg.start}); named != named_legs_.end())
       call.deletion_end = std::max(call.deletion_end, named->second);
     for (auto [entry, last] = tombstones_.equal_range(leg.id); entry != last; ++entry) {
       const Timestamp start = entry->second.hidden_range.start;
       if (was_in_progress_at(leg, start + kDeletionMargin) ||
-          (entry->second.is_start_missed && is_open_until(leg, start)))
+          (entry->second.is_start_missed && is_open_until(leg, start) &&
+           has_deleted_identifier(leg, entry->second.history)))
         call.deletion_end = std::max(call.deletion_end, entry->second.erased_until);
     }
   }

@@ -23,7 +23,8 @@ class Deletions {
   bool hides_record(const pb::Record& record) const;
   // Keeps the scope of `leg` from growing over the deleted calls with its LegId.
   void limit_scope(CallLeg& leg) const;
-  // Sets Call::deletion_end or Call::has_deleted_leg if a leg of `call` is linked to a deleted one.
+  // Sets Call::deletion_end or Call::has_deleted_leg if a leg of `call` is linked to a deleted one, and
+  // CallLeg::may_continue_deleted_call.
   void mark_call(Call& call) const;
   // If `record` is hidden, returns the range of a tombstone that erases it too.
   std::optional<TimeRange> find_erasure_range(const pb::Record& record) const;
@@ -37,6 +38,8 @@ class Deletions {
     DialogHistory history;
   };
 
+  // True if `leg` directly follows a tombstone with the LegId `id`, and may be a part of its call.
+  bool may_continue_deleted_call(const CallLeg& leg, const LegId& id) const;
   const Tombstone* find_tombstone(const LegId& leg, Timestamp time) const;
 
   std::multimap<LegId, Tombstone> tombstones_;

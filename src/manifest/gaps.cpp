@@ -97,6 +97,11 @@ class GapFinder {
           gap->message());
     }
     for (const CallLeg& leg : call_.legs) {
+      if (leg.undecided_start && !call_.has_other_use(leg)) {
+        add_call_gap({*leg.undecided_start - kRingingTimeout, get_hidden_end(leg.has_undecided_successor)},
+                     /*may_hide_leg=*/true, GapReason::kAmbiguous,
+                     "a related call with the same Call-ID and From tag may be a part of this one");
+      }
       for (const pb::Record* record : leg.records) {
         if (!record->has_shed()) continue;
         // No node reports the end or the parent of a leg that it shed.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "call_model/instance.h"
 #include "manifest/timeouts.h"
 #include "records/conversions.h"
 
@@ -77,13 +78,6 @@ bool is_in_shed_overlap(const CallLeg& leg, const LegStart& next, RecordSpan rec
   });
 }
 
-// Returns the time of the answer in `state`, or of its first message in an established dialog, or 0.
-Timestamp find_dialog_start(const pb::LegRecord& state) {
-  const bool has_dialog =
-      state.first_tag_hash() != 0 || (state.end_reason() == "bye" && state.attempts().empty());
-  return state.answered_at() == 0 && has_dialog ? state.start() : state.answered_at();
-}
-
 // True if a state of `leg` that starts before `time` has its answer or end after it. Scopes cannot separate
 // calls that overlap.
 bool has_message_after(const CallLeg& leg, Timestamp time) {
@@ -92,6 +86,9 @@ bool has_message_after(const CallLeg& leg, Timestamp time) {
     return state.start() < time && std::max(state.answered_at(), state.end()) > time;
   });
 }
+
+// The rules from here to decide_for_earlier_release are those of the records without LegRecord.is_instance.
+// They must not change, so that stored calls keep their packets.
 
 // True if the INVITE of `next` is of a later call than `leg`, although a node has missed the outcome of
 // `leg`.
@@ -195,12 +192,67 @@ bool follows_missed_invite(const CallLeg& leg, const pb::Record& record) {
          is_other_call(leg.find_history(state.start()), state, record.node());
 }
 
+Reuse decide_for_earlier_release(const CallLeg& leg, RecordSpan reversed_states,
+                                 std::span<const LegStart> starts) {
+  const LegStart& next = starts.front();
+  const bool is_other = next.record->leg_state().is_start_missed()
+                            ? follows_missed_invite(leg, *next.record)
+                            : is_reuse(leg, next) || precedes_reuse(leg, starts) ||
+                                  follows_reversed_dialog(reversed_states, next);
+  return is_other ? Reuse::kOtherCall : Reuse::kSameCall;
+}
+
+// A node also publishes a LegRecord for a relay session whose SIP no node can see.
+bool has_sip(const pb::LegRecord& state) {
+  return state.is_instance() || !state.from_tag().empty() || !state.attempts().empty();
+}
+
+// Returns the instance of the first of `starts`, and those that other nodes started with its transaction.
+std::vector<Instance> list_first_instances(std::span<const LegStart> starts) {
+  std::vector<Instance> instances;
+  std::set<std::string_view> nodes;
+  for (const LegStart& start : starts) {
+    if (start.time > starts.front().time + kForkWindow) break;
+    if (!start.record->leg_state().is_instance() || !nodes.insert(start.node).second) continue;
+    Instance instance = read_instance(*start.record, start.is_reversed);
+    if (instances.empty() || have_common_transaction(instances.front(), instance))
+      instances.push_back(std::move(instance));
+  }
+  return instances;
+}
+
+// True if `leg` has no end, and a B2BUA still had a dialog for it at `time`, or had just received its BYE.
+bool has_child_until(const CallLeg& leg, const ChildSpans& child_spans, Timestamp time) {
+  const auto has_ended = [](const pb::Record* record) {
+    return record->leg_state().end() != 0 && record->leg_state().end_reason() != "no_response";
+  };
+  const auto [first, last] = child_spans.equal_range(leg.id);
+  return std::ranges::none_of(leg.states, has_ended) && std::any_of(first, last, [&](const auto& entry) {
+           const TimeRange& span = entry.second;
+           return leg.scope.start <= span.start && span.start < leg.find_history().last_time + kForkWindow &&
+                  span.end > std::max(span.start, time - kForkWindow);
+         });
+}
+
+// Notes that `earlier` and `later` may be parts of one call.
+void mark_undecided(CallLeg& earlier, CallLeg& later) {
+  later.undecided_start = earlier.start;
+  earlier.has_undecided_successor = true;
+  // A call that is open or has failed has a gap already if an outage can hide its continuation.
+  const auto needs_gap = [&](const pb::Record* record) {
+    return later.start < record->time() + kRetryWindow || record->leg_state().end_reason() == "bye";
+  };
+  if (std::ranges::any_of(earlier.states, needs_gap))
+    earlier.undecided_start = earlier.undecided_start.value_or(earlier.start);
+}
+
 Timestamp find_scope_end(const CallLeg& leg, const LegStart& next) {
   const Duration delay = next.record->leg_state().start_delay_milliseconds() * kMillisecond;
   Timestamp last_activity = leg.start;
   for (const pb::Record* record : leg.states) {
     // The node that reports a delay has compared it with the end that it saw, which can be as late.
-    const Timestamp end = delay != 0 && record->node() == next.node ? 0 : record->leg_state().end();
+    Timestamp end = delay != 0 && record->node() == next.node ? 0 : record->leg_state().end();
+    if (next.record->leg_state().is_instance() && end > next.time) end = 0;
     last_activity = std::max({last_activity, record->leg_state().start(), end});
   }
   const Timestamp next_start =
@@ -264,6 +316,32 @@ std::optional<Timestamp> find_start_of_session_call(const CallLeg& leg, const pb
   return is_new_call ? std::optional(start) : std::nullopt;
 }
 
+// A relay session is a part of a call only if an instance of the call has seen its offer. If none has seen
+// that in `record` or the previous one in `sessions`, returns the start of the later of the two calls.
+std::optional<Timestamp> find_start_after_unseen_offer(const CallLeg& leg, const pb::Record& record,
+                                                       RecordSpan sessions) {
+  if (!record.expectation().is_instance()) return std::nullopt;
+  // A B2BUA can open another session for a caller that stays.
+  const auto precedes_offer = [&](const pb::Record* earlier) {
+    const pb::LegRecord& state = earlier->leg_state();
+    const bool is_open_endpoint = state.answered_at() != 0 && (state.end() == 0 || state.has_open_side()) &&
+                                  !state.is_transit() && !state.is_start_missed();
+    return read_instance(*earlier).last_time < record.time() - kForkWindow && !is_open_endpoint;
+  };
+  if (!leg.states.empty() && std::ranges::all_of(leg.states, precedes_offer)) return record.time();
+  const Timestamp start =
+      leg.states.empty() ? record.time() : std::min(record.time(), leg.states.front()->leg_state().start());
+  if (sessions.empty() || start < record.time() - kForkWindow) return std::nullopt;
+  const pb::Record& previous = *sessions.back();
+  const auto has_seen_offer = [&](const pb::Record* state) {
+    return state->node() == previous.expectation().expected_node() &&
+           state->leg_state().signaling_loss_end() < previous.time();
+  };
+  const bool is_unseen = leg.scope.contains(previous.time()) && previous.time() < start - kForkWindow &&
+                         std::ranges::none_of(leg.states, has_seen_offer);
+  return is_unseen ? std::optional(start) : std::nullopt;
+}
+
 // Ends the scope of `leg` before `start`, and returns the remainder with its states.
 CallLeg take_later_call(CallLeg& leg, Timestamp start) {
   const Timestamp boundary = start - kScopeMargin;
@@ -304,31 +382,36 @@ DialogHistory CallLeg::find_history(Timestamp time) const {
   return history;
 }
 
-void split_legs(RecordSpan records, const ReversedStarts& reversed_starts, std::vector<CallLeg>& legs) {
+void split_legs(RecordSpan records, const ReversedStarts& reversed_starts, const ChildSpans& child_spans, std::vector<CallLeg>& legs) {
   const size_t first_index = legs.size();
   const LegId id = from_proto(records.front()->leg());
   legs.push_back({.id = id, .start = records.front()->time()});
   const std::vector<LegStart> starts = list_leg_starts(records, reversed_starts);
-  std::vector<LegStart> refusals;  // Of the last leg, as are `reversed_states`.
+  std::vector<LegStart> refusals;  // Of the last leg, as are `instances` and `reversed_states`.
+  std::vector<Instance> instances;
   std::vector<const pb::Record*> reversed_states;
   std::set<Timestamp> missed_boundaries;  // The starts of the scopes of the legs without an INVITE.
   for (auto start = starts.begin(); start != starts.end(); ++start) {
     const pb::Record* record = start->record;
     const pb::LegRecord& state = record->leg_state();
-    const bool is_next_call = state.is_start_missed()
-                                  ? follows_missed_invite(legs.back(), *record)
-                                  : is_reuse(legs.back(), *start) ||
-                                        precedes_reuse(legs.back(), {start, starts.end()}) ||
-                                        follows_reversed_dialog(reversed_states, *start) ||
-                                        is_reuse_after_refusal(refusals, {start, starts.end()});
-    if (is_next_call && !is_in_shed_overlap(legs.back(), *start, records)) {
+    const std::span later_starts(start, starts.end());
+    Reuse reuse = state.is_instance() && !instances.empty()
+                      ? decide_reuse(instances, list_first_instances(later_starts))
+                      : decide_for_earlier_release(legs.back(), reversed_states, later_starts);
+    if (!state.is_start_missed() && is_reuse_after_refusal(refusals, later_starts)) reuse = Reuse::kOtherCall;
+    if (reuse == Reuse::kUndecided && state.is_start_missed() && has_child_until(legs.back(), child_spans, start->time))
+      reuse = Reuse::kSameCall;
+    if (reuse != Reuse::kSameCall && !is_in_shed_overlap(legs.back(), *start, records)) {
       const Timestamp boundary = find_scope_end(legs.back(), *start);
       legs.back().scope.end = boundary;
       legs.push_back({.id = id, .start = start->time, .scope = {boundary, kMaxTimestamp}});
+      if (reuse == Reuse::kUndecided) mark_undecided(legs.end()[-2], legs.back());
       refusals.clear();
+      instances.clear();
       reversed_states.clear();
       if (state.is_start_missed()) missed_boundaries.insert(boundary);
     }
+    if (has_sip(state)) instances.push_back(read_instance(*record, start->is_reversed));
     if (start->is_reversed) {
       reversed_states.push_back(record);
       continue;
@@ -354,11 +437,14 @@ void split_legs(RecordSpan records, const ReversedStarts& reversed_starts, std::
   for (const pb::Record* record : records) {
     if (record->expectation().call_id().empty()) continue;
     const auto leg = find_leg(record);
+    const std::optional<Timestamp> other_start =
+        find_start_of_session_call(*leg, *record, sessions, precedes_missed_start(*leg));
     if (const std::optional<Timestamp> start =
-            find_start_of_session_call(*leg, *record, sessions, precedes_missed_start(*leg))) {
+            other_start ? other_start : find_start_after_unseen_offer(*leg, *record, sessions)) {
       CallLeg next = take_later_call(*leg, *start);
       if (record->expectation().starts_session()) session_boundaries.insert(next.scope.start);
       if (leg->start >= next.scope.start) leg->start = std::max(leg->scope.start, records.front()->time());
+      if (!other_start) mark_undecided(*leg, next);
       legs.insert(leg + 1, std::move(next));
     }
     sessions.push_back(record);
@@ -370,6 +456,7 @@ void split_legs(RecordSpan records, const ReversedStarts& reversed_starts, std::
         !precedes_missed_start(legs[index]))
       continue;
     next.scope.start = legs[index].scope.start;
+    if (legs[index].undecided_start) next.undecided_start = legs[index].undecided_start;
     legs.erase(legs.begin() + index);
   }
   for (const pb::Record* record : records) {

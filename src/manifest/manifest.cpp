@@ -238,6 +238,14 @@ void add_related_calls(const Call& call, pb::Manifest& manifest) {
     if (related.other_call_id().empty())
       related.set_other_call_id(format_manifest_id({record->time(), from_proto(related.other())}));
   }
+  for (const CallLeg& leg : call.legs) {
+    if ((!leg.undecided_start && !leg.has_undecided_successor && !leg.may_continue_deleted_call) || call.has_other_use(leg)) continue;
+    pb::LinkRecord& related = *manifest.add_related_calls();
+    related.set_relation(pb::LinkRecord::RELATED);
+    *related.mutable_other() = to_proto(leg.id);
+    related.set_other_call_id(leg.call_id);
+    related.set_evidence(kSameIdentifiersEvidence);
+  }
 }
 
 // A node that missed the setup knows the root leg only from a later message, such as the BYE.

@@ -100,6 +100,12 @@ void DialogHistory::add_history(const DialogHistory& other) {
   outcome_nodes.insert(other.outcome_nodes.begin(), other.outcome_nodes.end());
 }
 
+Timestamp find_dialog_start(const pb::LegRecord& state) {
+  const bool has_dialog =
+      state.first_tag_hash() != 0 || (state.end_reason() == "bye" && state.attempts().empty());
+  return state.answered_at() == 0 && has_dialog ? state.start() : state.answered_at();
+}
+
 bool is_other_call(const DialogHistory& previous, const pb::LegRecord& state, std::string_view node) {
   if (state.has_first_message()) return CallComparison(previous, state, node).is_other_call();
   // A record of an earlier release.

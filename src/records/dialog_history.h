@@ -6,8 +6,7 @@
 #include "base/time.h"
 #include "proto/records.pb.h"
 
-// Separates two calls with one LegId if the INVITE of the second was missed. A sniffer that still has the
-// first call, the index and a tombstone all decide by is_other_call.
+// The identifiers of a call in its records and its tombstone.
 namespace callcap {
 
 // A second fork answers within this time after the first, whose answer cancels it.
@@ -39,7 +38,16 @@ inline bool have_same_branch(uint64_t first_key, uint64_t second_key) {
   return static_cast<uint32_t>(first_key) == static_cast<uint32_t>(second_key);
 }
 
-// True if `state`, whose start `node` missed, is of a later call than `previous`.
+// False if a key has no CSeq hash.
+inline bool have_same_sequence(uint64_t first_key, uint64_t second_key) {
+  return first_key >> 32 == second_key >> 32 && first_key >> 32 != 0;
+}
+
+// Returns the time of the answer in `state`, or of its first message in an established dialog, or 0.
+Timestamp find_dialog_start(const pb::LegRecord& state);
+
+// True if `state`, whose start `node` missed, is of a later call than `previous`. It is only for records
+// without LegRecord.is_instance, and must not change, so that their calls keep their packets.
 bool is_other_call(const DialogHistory& previous, const pb::LegRecord& state, std::string_view node);
 
 DialogHistory read_dialog_history(const pb::DeletionRecord& deletion);

@@ -12,6 +12,9 @@ inline constexpr char kReversedTagsEvidence[] = "reversed_tags";
 // A manifest extends them to all nodes, as `ambiguous` gaps.
 inline constexpr char kUnlinkedLegReason[] = "unlinked_leg";
 
+// In a manifest: the related call has the LegId of one of its legs, and the two may be one call.
+inline constexpr char kSameIdentifiersEvidence[] = "same_identifiers";
+
 inline constexpr char kReplacesEvidence[] = "replaces";
 
 // False if `link` only lists another call.

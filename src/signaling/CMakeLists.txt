@@ -1,1 +1,2 @@
-callcap_add_module(signaling DEPENDS callcap_fragment callcap_linking callcap_protocol callcap_records OpenSSL::Crypto)
+callcap_add_module(signaling
+  DEPENDS callcap_call_model callcap_fragment callcap_linking callcap_protocol callcap_records OpenSSL::Crypto)

@@ -57,7 +57,7 @@ class BindingUpdate {
  public:
   BindingUpdate(TrackerState& state, Leg& leg, const HepOrigin& hep) : state_(state), leg_(leg), hep_(hep) {}
 
-  void add_party(const Negotiation& negotiation, DialogRole role) {
+  void add_party(const Negotiation& negotiation, DialogRole role, bool is_inherited = false) {
     const Negotiation::Party& party = negotiation.get_party(role);
     const Negotiation::Party& peer = negotiation.get_party(get_opposite(role));
     for (size_t index = 0; index < std::max(party.media.size(), party.offered_media.size()); ++index) {
@@ -76,7 +76,7 @@ class BindingUpdate {
         const auto is_on_same_host = [&](const MediaAddress& other) {
           return other.rtp.address == address.rtp.address || other.rtp.address.is_unspecified();
         };
-        if (negotiation.is_confirmed && !negotiation.is_control && !is_rejected &&
+        if (negotiation.is_confirmed && !negotiation.is_control && !is_rejected && !is_inherited &&
             !std::ranges::all_of(peer_addresses, is_on_same_host))
           add_media_nodes(address, peer_addresses);
         for (const MediaAddress& peer_address : peer_addresses) {
@@ -238,6 +238,10 @@ void update_bindings(TrackerState& state, Leg& leg, const HepOrigin& hep) {
   for (const Negotiation& negotiation : leg.negotiations) {
     update.add_party(negotiation, DialogRole::kCaller);
     update.add_party(negotiation, DialogRole::kCallee);
+  }
+  for (const Negotiation& negotiation : leg.inherited_negotiations) {
+    update.add_party(negotiation, DialogRole::kCaller, /*is_inherited=*/true);
+    update.add_party(negotiation, DialogRole::kCallee, /*is_inherited=*/true);
   }
   update.update_direct_media();
   update.end_obsolete_bindings();

@@ -24,6 +24,7 @@ constexpr Duration kMaxCallStartLead = 250 * kMillisecond;
 void announce_identity(TrackerState& state, Leg& leg, NodeId source) {
   state.output.identity_changes.push_back(leg.get_identity());
   for (Binding& binding : leg.local_bindings) {
+    if (binding.is_inherited) continue;
     binding.identity = leg.get_identity();
     binding.call_start = leg.call_start;
     state.output.bindings.push_back(binding);
@@ -205,14 +206,16 @@ void send_reversed_leg(TrackerState& state, const Leg& leg, const Hop& hop, cons
 }
 
 void apply_peer_identity(TrackerState& state, Leg& leg, NodeId sender, const pb::SignalingItem& item) {
+  const Ancestry ancestry = {from_proto(item.ancestry().root()), item.ancestry().link_time(),
+                             item.ancestry().depth()};
+  // No dialog precedes its INVITE, so the sender describes the previous call.
+  const bool has_own_start =
+      leg.has_sip ? !leg.is_start_missed && !leg.is_started_by_copy : leg.is_started_by_offer;
+  if (has_own_start && is_earlier_alias(state, leg, ancestry, leg.start)) return;
   // A node that reads a backlog gets items ahead of its own time, which then says nothing about the call.
   const bool is_new = leg.start == 0 && leg.peers.empty();
   leg.call_start = std::min(is_new ? kMaxTimestamp : leg.call_start, item.time() - item.call_age());
-  if (item.has_ancestry()) {
-    const pb::SignalingItem::Ancestry& ancestry = item.ancestry();
-    update_ancestry(state, leg, {from_proto(ancestry.root()), ancestry.link_time(), ancestry.depth()},
-                    sender);
-  }
+  if (item.has_ancestry()) update_ancestry(state, leg, ancestry, sender);
   if (item.has_refusal())
     shed_leg(state, leg, state.get_node_id(item.refusal().node()), item.refusal().reason(), sender);
   const bool is_informed = item.ancestry().depth() == leg.ancestry.depth &&
@@ -222,6 +225,16 @@ void apply_peer_identity(TrackerState& state, Leg& leg, NodeId sender, const pb:
     leg.is_refusable &= item.is_in_setup() && state.now < item.time() + kSetupMargin;
     if (!item.is_undecided() && !defer_admission(state, leg)) decide_admission(state, leg);
   }
+}
+
+bool is_earlier_alias(const TrackerState& state, const Leg& leg, const Ancestry& ancestry, Timestamp time) {
+  if (ancestry.depth == 0 || ancestry.root.call_id_hash != leg.id.call_id_hash ||
+      ancestry.link_time + kOrderingMargin >= time)
+    return false;
+  const auto has_alias = [](const Leg* owner, const LegId& id) {
+    return owner && std::ranges::count(owner->aliases, id.tag_hash, &IndexEntry::key) != 0;
+  };
+  return has_alias(&leg, ancestry.root) || has_alias(state.legs.find_leg(ancestry.root), leg.id);
 }
 
 void reset_identity(TrackerState& state, Leg& leg, Timestamp call_start) {

@@ -22,6 +22,8 @@ LegPeer& add_leg_peer(TrackerState& state, Leg& leg, NodeId node, bool is_inform
 void send_reversed_leg(TrackerState& state, const Leg& leg, const Hop& hop, const LegId& reversed_id);
 void apply_peer_identity(TrackerState& state, Leg& leg, NodeId sender, const pb::SignalingItem& item);
 
+// True if the root in `ancestry` is a dialog of `leg` under the callee's tag, and was linked before `time`.
+bool is_earlier_alias(const TrackerState& state, const Leg& leg, const Ancestry& ancestry, Timestamp time);
 // Makes `leg` the root of a new call, whose admission is undecided.
 void reset_identity(TrackerState& state, Leg& leg, Timestamp call_start);
 // Makes `child` part of the call of `parent`.

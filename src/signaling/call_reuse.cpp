@@ -1,87 +1,61 @@
 #include "signaling/call_reuse.h"
 
 #include "signaling/call_identity.h"
-#include "signaling/dialogs.h"
+#include "signaling/inherited_dialogs.h"
 #include "signaling/leg_history.h"
 #include "signaling/leg_lifetime.h"
+#include "signaling/leg_records.h"
 #include "signaling/previous_calls.h"
-#include "signaling/sip_address_moves.h"
 
 namespace callcap::signaling {
 namespace {
 
-// True if the caller of `leg` sends on `hop` again, and this node may have missed its first INVITE's outcome.
-bool may_follow_missed_outcome(const TrackerState& state, const Leg& leg, const Hop& hop) {
-  if (leg.attempts.empty() || leg.is_start_missed) return false;
-  const auto is_pending_on_hop = [&](const Attempt& attempt) {
-    return attempt.is_pending() && attempt.source.address == hop.source.endpoint.address;
-  };
-  return leg.attempts.front().source.address == hop.source.endpoint.address &&
-         std::ranges::any_of(leg.attempts, is_pending_on_hop) && hop.source.node == kNoNode &&
-         (leg.last_signaling_time < state.signaling_loss_end || has_address_left(state, leg));
-}
-
-// True if `invite` has the transaction of an attempt on its hop, and is no retransmission. A device with
-// constant identifiers sends that in its next call.
-bool reuses_transaction(const TrackerState& state, const Leg& leg, const SipMessage& invite, const Hop& hop) {
-  const uint64_t transaction = get_transaction(state, invite);
-  return std::ranges::any_of(leg.attempts, [&](const Attempt& attempt) {
-    return attempt.transaction == transaction && attempt.has_request &&
-           attempt.source_host == hop.source.host && attempt.destination == hop.destination.endpoint &&
-           (state.now - hop.copy_delay > attempt.start + kRetransmissionWindow ||
-            attempt.numbers_hash != hash_numbers(state, invite));
-  });
-}
-
-// True if the caller sends `invite` with the CSeq of an earlier INVITE of `leg` and another branch, and this
-// node may have missed the end of that one's call. A retry has a higher CSeq, and a fork has the caller's
-// branch.
-bool reuses_sequence_number(const TrackerState& state, const Leg& leg, const SipMessage& invite,
-                            const Hop& hop) {
-  const bool may_have_ended =
-      leg.is_start_missed || leg.start < state.signaling_loss_end ||
-      (leg.answered_at != 0 && state.now - hop.copy_delay > leg.answered_at + kForkWindow);
-  return may_have_ended && hop.copy_delay < state.now - leg.last_signaling_time &&
-         get_dialog_history(state, leg).has_reused_sequence(get_transaction_key(state, invite, hop));
-}
-
-// True if an INVITE on `hop` is a late copy from before the answer of `leg`, or if a host that answered or
-// has yet to answer extends the call in progress.
-bool continues_answered_call(const TrackerState& state, const Leg& leg, const Hop& hop) {
+// True if an INVITE on `hop` is a late copy from before the answer or the first message of `leg`.
+bool precedes_known_message(const TrackerState& state, const Leg& leg, const Hop& hop) {
   // The delay of a copy can be a clock error, but the INVITE of this hop precedes its answer in any case.
   const bool is_hop_answered = std::ranges::any_of(leg.attempts, [&](const Attempt& attempt) {
     return attempt.status / 100 == 2 && attempt.has_request && attempt.source_host == hop.source.host &&
            attempt.destination_host == hop.destination.host;
   });
-  const auto awaits_sender = [&](const Attempt& attempt) {
-    return attempt.is_pending() && attempt.has_request && attempt.destination_host == hop.source.host &&
-           attempt.source_host != hop.source.host;
+  const auto was_pending = [&](const Attempt& attempt) {
+    return attempt.status / 100 == 2 && attempt.was_pending(state.now, hop.copy_delay);
   };
-  if (leg.answered_at != 0 && leg.end == 0 && leg.start >= state.signaling_loss_end &&
-      std::ranges::any_of(leg.attempts, awaits_sender))
-    return true;
-  return std::ranges::any_of(leg.attempts, [&](const Attempt& attempt) {
-    return attempt.status / 100 == 2 &&
-           ((!is_hop_answered && attempt.was_pending(state.now, hop.copy_delay)) ||
-            (leg.end == 0 && attempt.destination_host == hop.source.host &&
-             attempt.source_host != hop.source.host && leg.start >= state.signaling_loss_end));
-  });
+  return (!is_hop_answered && std::ranges::any_of(leg.attempts, was_pending)) ||
+         (leg.attempts.empty() && state.now - hop.copy_delay <= leg.start);
 }
 
-// True if this node joined `leg` after its setup, and an INVITE on `hop` does not extend that call.
-bool follows_established_dialog(const TrackerState& state, const Leg& leg, const Hop& hop) {
-  const bool has_dialog = leg.first_tag_hash != 0 || (leg.end != 0 && leg.end_reason == EndReason::kBye);
-  return leg.has_sip && has_dialog && leg.attempts.empty() && state.now - hop.copy_delay > leg.start &&
-         (leg.end != 0 || hop.source.host != leg.first_recipient_host ||
-          leg.last_signaling_time < state.signaling_loss_end);
+// True if this node sends on `hop` for a parent of `leg` that is still in progress.
+bool is_sent_for_parent(const TrackerState& state, const Leg& leg, const Hop& hop) {
+  const Leg* parent = leg.parents.empty() ? nullptr : state.legs.find_leg(leg.parents[0]);
+  return parent && parent->has_sip && parent->is_active() && parent->start <= leg.start &&
+         leg.answered_at == 0 && !leg.attempts.empty() &&
+         leg.attempts.front().source_host == hop.source.host &&
+         get_loss_end(state, *parent) <= parent->last_signaling_time;
 }
 
-// True if this node joined `leg` at an ACK, and `invite` lacks the higher CSeq of a retry.
-bool follows_completed_setup(const TrackerState& state, const Leg& leg, const SipMessage& invite,
-                             const Hop& hop) {
-  return leg.first_message.is_ack && leg.attempts.empty() &&
-         invite.sequence_number <= leg.first_sequence_number && hop.source.node != kThisNode &&
-         state.now - hop.copy_delay > leg.start + kForkWindow;
+// True if the sender on `hop` is a B2BUA whose caller stays. It can receive and send on different addresses.
+bool is_sent_for_open_side(const TrackerState& state, const Leg& leg, const Hop& hop) {
+  const auto is_sent = [&](const Attempt& attempt) {
+    return attempt.side != 0 && attempt.source_host == hop.source.host;
+  };
+  return (leg.end == 0 || leg.has_open_side()) && std::ranges::any_of(leg.attempts, is_sent) &&
+         hop.source.host != leg.attempts.front().source_host &&
+         get_loss_end(state, leg) <= leg.last_signaling_time &&
+         std::ranges::none_of(
+             leg.attempts, [](const Attempt& attempt) { return attempt.side == 0 && attempt.bye_time != 0; });
+}
+
+// True if `message` is no initial INVITE, and needs no comparison with `leg`.
+bool is_known_to_continue(const TrackerState& state, const Leg& leg, const SipMessage& message,
+                          const Hop& hop) {
+  if (message.method == SipMethod::kOther) return true;
+  if (get_loss_end(state, leg) > leg.last_signaling_time) return false;
+  const auto is_known = [&](std::string_view tag) {
+    return std::ranges::count(leg.callee_tag_hashes, static_cast<uint32_t>(state.make_token_key(tag))) != 0;
+  };
+  // The HEP copies of one hop can follow all messages of another.
+  return leg.end == 0 || leg.has_open_side() || hop.is_hep_copy || message.to_tag.empty() ||
+         is_known(message.to_tag) || is_known(message.from_tag);
 }
 
 // True if `message` rejects an INVITE of the party that `leg` takes for the callee, and the first message of
@@ -105,20 +79,15 @@ Leg& reverse_leg(TrackerState& state, Leg& leg, const SipMessage& rejection) {
   return known ? *known : state.create_leg(id);
 }
 
-bool starts_new_call(const TrackerState& state, const Leg& leg, const SipMessage& message, const Hop& hop) {
-  if (continues_answered_call(state, leg, hop)) return false;
-  if (follows_established_dialog(state, leg, hop) || follows_completed_setup(state, leg, message, hop))
-    return true;
-  const bool is_setup_over =
-      leg.answered_at == 0
-          ? may_follow_missed_outcome(state, leg, hop) ||
-                ((!message.second_via.empty() || hop.source.node == kNoNode) &&
-                 may_follow_hidden_outcome(state, leg, message, hop))
-          : leg.end != 0 || state.now > leg.answered_at + kTransactionTimeout ||
-                (leg.is_start_missed ? state.now - hop.copy_delay : state.signaling_loss_end) >
-                    leg.answered_at + kForkWindow;
-  return is_setup_over &&
-         std::ranges::count(leg.attempts, get_transaction(state, message), &Attempt::transaction) == 0;
+// Returns PreviousCall::caller_host for `leg`, which a message on `hop` with `evidence` follows.
+HostId find_continuing_caller(const Leg& leg, const ReuseEvidence& evidence, const Hop& hop) {
+  if (evidence.phase != ReuseEvidence::Phase::kAnswered || evidence.is_setup_over ||
+      evidence.has_reused_sequence || evidence.transaction == Identifier::kReused || leg.attempts.empty())
+    return kNoNode;
+  const HostId host = leg.attempts.front().source_host;
+  const bool has_common_party =
+      host == hop.source.host || evidence.numbers != ReuseEvidence::Numbers::kBothDifferent;
+  return has_common_party ? host : kNoNode;
 }
 
 // True if this node knows `leg` without its SIP, and it ended before a call with its id began at
@@ -158,12 +127,18 @@ bool is_alias_of_session(const TrackerState& state, const Leg& leg) {
 // Replaces `leg` with an empty one that has the same id.
 Leg& restart_leg(TrackerState& state, Leg& leg) {
   const LegId id = leg.id;
+  const Timestamp loss_end = get_loss_end(state, leg);
   add_previous_call(state, leg);
+  if (leg.has_sip && leg.end == 0 && leg.admission != Admission::kShed)
+    leg.previous_calls.back().open_state = serialize_leg_state(state, leg);
+  LegBindings inherited = take_inherited_bindings(state, leg);
   std::vector<PreviousCall> previous_calls = std::move(leg.previous_calls);
   const std::vector<IndexEntry> aliases = leg.aliases;
   remove_leg(state, leg, true);
   Leg& next = state.create_leg(id);
   next.previous_calls = std::move(previous_calls);
+  next.first_message.loss_end = loss_end;
+  static_cast<LegBindings&>(next) = std::move(inherited);
   for (const IndexEntry& alias : std::span(aliases).last(std::min(aliases.size(), kMaxAliasCount / 2)))
     state.legs.get_alias_index().add_key(next, alias.key);
   if (exceeds_previous_call_limit(state, next)) decide_admission(state, next);
@@ -188,17 +163,23 @@ void separate_control_session(TrackerState& state, Leg& leg, NodeId sender, Time
 
 Leg& select_call_of_message(TrackerState& state, Leg& leg, const SipMessage& message, const Hop& hop) {
   if (rejects_reversed_setup(leg, message)) return reverse_leg(state, leg, message);
-  if (!message.is_initial_invite())
-    return follows_missed_invite(state, leg, message, hop) ? restart_leg(state, leg) : leg;
-  if (reuses_sequence_number(state, leg, message, hop) && !continues_answered_call(state, leg, hop))
-    return restart_leg(state, leg);
-  const bool is_reuse = reuses_transaction(state, leg, message, hop);
-  // The index takes a call that starts while another with its id rings for a further attempt.
-  if (is_reuse && leg.answered_at == 0 && leg.end == 0) {
+  if (!leg.has_sip || (!message.is_initial_invite() && is_known_to_continue(state, leg, message, hop)))
+    return leg;
+  ReuseEvidence evidence = compare_message(state, leg, message, hop);
+  if (evidence.has_invite && evidence.transaction != Identifier::kReused &&
+      (precedes_known_message(state, leg, hop) || is_sent_for_parent(state, leg, hop) ||
+       is_sent_for_open_side(state, leg, hop)))
+    evidence.sender = ReuseEvidence::Sender::kOpenAttempt;
+  if (decide_reuse(evidence) == Reuse::kSameCall) return leg;
+  // The caller has abandoned a transaction that it starts again.
+  if (evidence.transaction == Identifier::kReused && leg.answered_at == 0 && leg.end == 0) {
     leg.end = leg.last_signaling_time;
     state.mark_changed(leg);
   }
-  return is_reuse || starts_new_call(state, leg, message, hop) ? restart_leg(state, leg) : leg;
+  const HostId caller_host = find_continuing_caller(leg, evidence, hop);
+  Leg& next = restart_leg(state, leg);
+  next.previous_calls.back().caller_host = caller_host;
+  return next;
 }
 
 Leg& select_call_of_offer(TrackerState& state, Leg& leg) {
@@ -221,13 +202,20 @@ Leg& select_call_of_offer(TrackerState& state, Leg& leg) {
   const bool follows_open_session =
       !leg.has_sip && !leg.has_outside_controller && state.now > leg.relay_sdp_time + kForkWindow &&
       (leg.first_tag_hash != 0 || std::ranges::any_of(leg.negotiations, &Negotiation::is_complete));
-  if (!follows_answered_session && (!follows_open_session || may_be_shed)) return leg;
+  // A failover follows the deletion at once.
+  const bool follows_failed_session = !leg.has_sip && !leg.has_outside_controller &&
+                                      leg.negotiations.empty() && leg.start != 0 &&
+                                      state.now > leg.last_signaling_time + kForkWindow;
+  if (!follows_answered_session && ((!follows_open_session && !follows_failed_session) || may_be_shed))
+    return leg;
   // Until the controller reports, a new call looks like a failover after early media. The session gets its
   // own fragments and records, which the index assigns by time.
   flush_leg(state, leg);
   add_previous_call(state, leg);
+  if (is_earlier_alias(state, leg, leg.ancestry, state.now - kForkWindow))
+    reset_identity(state, leg, state.now);
   leg.start = state.now;
-  leg.replaces_open_session = !follows_answered_session;
+  leg.replaces_open_session = !leg.negotiations.empty();
   leg.is_start_missed = false;
   leg.first_tag_hash = 0;
   leg.dialogs.clear();

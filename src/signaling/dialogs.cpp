@@ -10,7 +10,7 @@ namespace {
 
 using enum SipMethod;
 
-// A B2BUA that keeps one side of a dialog after the other's BYE sends a request within this time.
+// A B2BUA that forwards the BYE of one side of a dialog does so within this time.
 constexpr Duration kSideTimeout = 2 * kSecond;
 
 bool has_record_route(const SipMessage& message) {
@@ -19,6 +19,16 @@ bool has_record_route(const SipMessage& message) {
     if (header->has_name("record-route")) return true;
   }
   return false;
+}
+
+// Returns the Via of the user agent that sent the request, which proxies pass on.
+std::string_view find_last_via(const SipMessage& message) {
+  std::string_view via = message.top_via;
+  std::string_view headers = message.second_via.empty() ? "" : message.headers;
+  while (std::optional<SipHeader> header = take_sip_header(headers)) {
+    while (header->has_name("via", 'v') && !header->value.empty()) via = take_sip_value(header->value);
+  }
+  return via;
 }
 
 // 408 and 481 end the dialog as a 2xx does (RFC 3261, section 15.1.1).
@@ -50,11 +60,19 @@ void retain_offer(const Leg& leg, Attempt& attempt) {
   attempt.repeated_offer = caller.offered_media.empty() ? caller.media : caller.offered_media;
 }
 
-// True if the client of `outgoing` made it as a B2BUA, for the INVITE of `incoming`.
-bool is_regenerated(const Attempt& outgoing, const Attempt& incoming) {
-  return outgoing.source_host == incoming.destination_host && outgoing.has_single_via &&
-         outgoing.contact_hash != 0 && incoming.contact_hash != 0 &&
-         outgoing.contact_hash != incoming.contact_hash;
+// Returns Attempt::side for `attempt`, which follows `earlier`. A proxy passes on the Via of a user agent,
+// and a B2BUA replaces both that and the Contact.
+uint8_t select_side(std::span<const Attempt> earlier, const Attempt& attempt) {
+  if (earlier.empty()) return 0;
+  const Attempt* cause = &earlier.front();
+  for (const Attempt& other : earlier) {
+    if (other.branch_key == attempt.branch_key) return other.side;
+    if (other.destination_host == attempt.source_host) cause = &other;
+  }
+  if (attempt.source_host == earlier.front().source_host && cause == &earlier.front()) return 0;
+  const bool has_new_contact =
+      attempt.contact_hash != 0 && cause->contact_hash != 0 && attempt.contact_hash != cause->contact_hash;
+  return has_new_contact ? earlier.size() : cause->side;
 }
 
 void end_attempt(TrackerState& state, Leg& leg, Attempt& attempt) {
@@ -65,14 +83,12 @@ void end_attempt(TrackerState& state, Leg& leg, Attempt& attempt) {
   });
 }
 
-// Ends the dialog of the answered `attempt`, whose B2BUA has not forwarded the BYE of its other side.
+// Makes the dialog of the answered `attempt` dormant, because its B2BUA has not forwarded the other side's
+// BYE.
 void time_out_side(const TrackerState& state, Leg& leg, Attempt& attempt) {
   attempt.deadline = 0;
   const auto dialog = std::ranges::find(leg.dialogs, attempt.answer_tag_hash, &Dialog::tag_hash);
-  if (dialog == leg.dialogs.end() || std::exchange(dialog->is_terminated, true)) return;
-  dialog->is_bye_rejected = true;  // A later offer resumes it.
-  std::erase_if(leg.negotiations,
-                [&](const Negotiation& negotiation) { return negotiation.tag_hash == dialog->tag_hash; });
+  if (dialog == leg.dialogs.end() || dialog->is_terminated || std::exchange(dialog->is_dormant, true)) return;
   leg.end_reason = EndReason::kBye;
   for (Attempt& fork : leg.attempts) {
     if (fork.is_pending() && fork.deadline == 0) fork.deadline = state.now + kTransactionTimeout;
@@ -158,8 +174,7 @@ class DialogUpdate {
   void record_bye_time() {
     for (Attempt& attempt : leg_.attempts) {
       if (attempt.answer_tag_hash != event_.tag_hash || attempt.bye_time != 0 || !message_.is_request() ||
-          std::minmax(attempt.source_host, attempt.destination_host) !=
-              std::minmax(hop_.source.host, hop_.destination.host))
+          attempt.source_host != hop_.source.host || attempt.destination_host != hop_.destination.host)
         continue;
       attempt.bye_time = state_.now;
       state_.mark_changed(leg_);
@@ -175,9 +190,7 @@ class DialogUpdate {
       leg_.is_transit = true;
       state_.mark_changed(leg_);
     }
-    for (Attempt& side : leg_.attempts) {
-      if (!side.is_pending() && side.destination_host == hop_.source.host) side.deadline = 0;
-    }
+    resume_sides();
     Attempt& attempt =
         leg_.attempts.emplace_back(Attempt{transaction_, hop_.source.endpoint, hop_.destination.endpoint,
                                            hop_.source.host, hop_.destination.host, state_.now});
@@ -186,10 +199,10 @@ class DialogUpdate {
     attempt.sequence_number = message_.sequence_number;
     if (message_.is_request() && !message_.contact.empty())
       attempt.contact_hash = state_.make_key(get_sip_uri(message_.contact));
-    attempt.has_single_via = message_.second_via.empty();
-    // The index must know that the attempt belongs to the answered call.
-    if (leg_.answered_at != 0) state_.mark_changed(leg_);
-    attempt.numbers_hash = hash_numbers(state_, message_);
+    attempt.branch_key = get_branch_key(state_, message_);
+    attempt.side = select_side(std::span(leg_.attempts).first(leg_.attempts.size() - 1), attempt);
+    // The index joins the instance on the attempt's other node by its transaction.
+    state_.mark_changed(leg_);
     start_timeout(attempt);
     if (message_.is_request()) apply_sdp(add_negotiation({.origin = get_origin(attempt)}));
     return &attempt;
@@ -266,7 +279,7 @@ class DialogUpdate {
     // A host that has sent its final response gives up the attempts that it made. A B2BUA can answer first.
     for (Attempt& other : leg_.attempts) {
       if (other.source_host == attempt.destination_host && other.start > attempt.start &&
-          !(is_success && is_regenerated(other, attempt)))
+          !(is_success && other.side != attempt.side))
         start_timeout(other);
     }
     if (leg_.answered_at != 0 ||
@@ -318,9 +331,6 @@ class DialogUpdate {
                                            ? message_.is_request() && message_.method != kPrack
                                            : message_.status / 100 == 2;
     Dialog* dialog = is_accepted_by_caller ? find_dialog() : nullptr;
-    // See FirstMessage.is_continued.
-    if (dialog && !dialog->is_acknowledged && leg_.is_start_missed && leg_.first_tag_hash == 0)
-      state_.mark_changed(leg_);
     if (dialog && (!std::exchange(dialog->is_acknowledged, true) || !dialog->is_terminated))
       set_conversation_end(0);
   }
@@ -335,50 +345,92 @@ class DialogUpdate {
     });
   }
 
-  // If a B2BUA has the dialog's tags on both sides, returns its attempts on the side of this hop and on the
-  // other.
-  std::optional<std::pair<Attempt*, Attempt*>> find_sides() {
-    if (hop_.source.host == hop_.destination.host) return std::nullopt;
-    for (Attempt& outgoing : leg_.attempts) {
-      if (outgoing.answer_tag_hash != event_.tag_hash) continue;
-      for (Attempt& incoming : leg_.attempts) {
-        if (incoming.answer_tag_hash != event_.tag_hash || !is_regenerated(outgoing, incoming)) continue;
-        if (hop_.source.host == outgoing.source_host) return std::pair(&outgoing, &incoming);
-        if (hop_.destination.host == outgoing.source_host) return std::pair(&incoming, &outgoing);
-      }
-    }
-    return std::nullopt;
+  bool has_dialog(const Attempt& attempt) const {
+    return event_.tag_hash != 0 && attempt.answer_tag_hash == event_.tag_hash;
   }
 
-  // Returns true if the BYE ends only one side of a B2BUA.
-  bool terminate_side() {
-    const auto sides = event_.tag_hash == 0 ? std::nullopt : find_sides();
-    // Without an ACK, the other side's later messages may have another Call-ID or route.
-    if (!sides || sides->second->is_side_terminated || !sides->second->has_ack) return false;
-    if (!std::exchange(sides->first->is_side_terminated, true)) {
-      state_.mark_changed(leg_);
-      const auto is_next_attempt = [&](const Attempt& attempt) {
-        return attempt.is_pending() && attempt.start > leg_.answered_at;
-      };
-      if (std::ranges::none_of(leg_.attempts, is_next_attempt))
-        sides->second->deadline = state_.now + kSideTimeout;
+  // Returns the attempt that established the dialog on this hop, or null. A proxy can have left the route.
+  const Attempt* find_dialog_attempt() const {
+    const Attempt* best = nullptr;
+    int best_score = 1;
+    for (const Attempt& attempt : leg_.attempts) {
+      const int score =
+          (attempt.source_host == hop_.source.host) + (attempt.destination_host == hop_.destination.host);
+      if (!has_dialog(attempt) || score < best_score) continue;
+      best = &attempt;
+      best_score = score;
     }
-    std::erase_if(leg_.negotiations, [&, origin = get_origin(*sides->first)](const Negotiation& negotiation) {
-      return negotiation.origin == origin && negotiation.tag_hash == event_.tag_hash;
+    return hop_.source.host == hop_.destination.host ? nullptr : best;
+  }
+
+  void start_side_timeout(uint8_t side) {
+    for (Attempt& attempt : leg_.attempts) {
+      if (has_dialog(attempt) && attempt.side == side) attempt.deadline = state_.now + kSideTimeout;
+    }
+  }
+
+  void resume_sides() {
+    for (Attempt& attempt : leg_.attempts) {
+      if (!attempt.is_pending()) attempt.deadline = 0;
+    }
+    for (Dialog& dialog : leg_.dialogs) dialog.is_dormant = false;
+  }
+
+  // Returns true if the BYE ends only one side of a B2BUA that has the dialog's tags on another too.
+  bool terminate_side() {
+    const Attempt* own = find_dialog_attempt();
+    if (!own) return false;
+    // Without an ACK, the other side's later messages may have another Call-ID or route.
+    const auto other = std::ranges::find_if(leg_.attempts, [&](const Attempt& attempt) {
+      return has_dialog(attempt) && attempt.side != own->side && !attempt.is_side_terminated &&
+             attempt.has_ack;
     });
+    if (other == leg_.attempts.end()) return false;
+    const auto is_next_attempt = [&](const Attempt& attempt) {
+      return attempt.is_pending() && attempt.start > leg_.answered_at;
+    };
+    if (!own->is_side_terminated) {
+      state_.mark_changed(leg_);
+      if (std::ranges::none_of(leg_.attempts, is_next_attempt)) start_side_timeout(other->side);
+    }
+    for (Attempt& attempt : leg_.attempts) {
+      if (!has_dialog(attempt) || attempt.side != own->side) continue;
+      attempt.is_side_terminated = true;
+      std::erase_if(leg_.negotiations, [&, origin = get_origin(attempt)](const Negotiation& negotiation) {
+        return negotiation.origin == origin && negotiation.tag_hash == event_.tag_hash;
+      });
+    }
+    return true;
+  }
+
+  // Applies a message inside the dialog, other than a BYE, to its side. Returns false if that has ended.
+  bool update_side(bool is_resumed) {
+    const Attempt* own = find_dialog_attempt();
+    if (!own) return true;
+    bool has_terminated_side = false;
+    for (Attempt& attempt : leg_.attempts) {
+      if (is_resumed && attempt.side == own->side) attempt.is_side_terminated = false;
+      has_terminated_side |= has_dialog(attempt) && attempt.is_side_terminated;
+    }
+    if (own->is_side_terminated || !has_terminated_side) return !own->is_side_terminated;
+    if (message_.is_request() && message_.method != kAck) resume_sides();
+    if (message_.status == 408 || message_.status == 481) start_side_timeout(own->side);
     return true;
   }
 
   // A server can connect its unanswered caller to an announcement, end that dialog, and then call the callee.
   void time_out_attempts(bool is_first_bye) {
+    const Attempt* own = find_dialog_attempt();
     for (Attempt& attempt : leg_.attempts) {
+      const bool is_upstream = own && attempt.side < own->side;
       const bool is_own_dialog =
           attempt.destination_host == hop_.source.host && attempt.destination_host != hop_.destination.host;
-      if (is_first_bye && is_own_dialog && attempt.is_pending() && attempt.deadline == 0 &&
-          attempt.has_request && leg_.answered_at != 0 && state_.signaling_loss_end < attempt.start) {
+      if (is_first_bye && (is_own_dialog || (is_upstream && attempt.side == 0)) && attempt.is_pending() &&
+          attempt.deadline == 0 && attempt.has_request && leg_.answered_at != 0 &&
+          state_.signaling_loss_end < attempt.start) {
         attempt.outlasts_dialogs = true;
-      } else if (is_first_bye ||
-                 (attempt.outlasts_dialogs && attempt.destination_host == hop_.destination.host)) {
+      } else if (is_first_bye || (attempt.outlasts_dialogs && !is_upstream &&
+                                  attempt.destination_host == hop_.destination.host)) {
         attempt.outlasts_dialogs = false;
         start_timeout(attempt);
       }
@@ -394,6 +446,7 @@ class DialogUpdate {
     }
     find_dialog()->is_terminated = true;
     find_dialog()->may_be_early = false;
+    if (std::exchange(find_dialog()->is_dormant, false)) leg_.end = 0;
     if (find_dialog()->is_acknowledged && !has_open_dialog(/*is_acknowledged=*/true) &&
         has_open_dialog(/*is_acknowledged=*/false))
       set_conversation_end(state_.now);
@@ -421,15 +474,10 @@ class DialogUpdate {
     if (is_opened && is_early) mark_answered(200);
     Dialog* dialog = find_dialog();
     if (dialog) dialog->may_be_early = (is_opened || dialog->may_be_early) && message_.method != kInvite;
-    const auto sides = find_sides();
-    if (dialog && dialog->is_bye_rejected && message_.is_request() && !event_.description.media.empty()) {
-      dialog->is_terminated = dialog->is_bye_rejected = false;
-      if (sides) sides->first->is_side_terminated = false;
-    }
-    if (sides && sides->first->is_side_terminated) return;
-    if (sides && message_.is_request() && message_.method != kAck) sides->first->deadline = 0;
-    if (sides && sides->second->is_side_terminated && (message_.status == 408 || message_.status == 481))
-      sides->first->deadline = state_.now + kSideTimeout;
+    const bool is_resumed =
+        dialog && dialog->is_bye_rejected && message_.is_request() && !event_.description.media.empty();
+    if (is_resumed) dialog->is_terminated = dialog->is_bye_rejected = false;
+    if (!update_side(is_resumed)) return;
     if (dialog ? dialog->is_terminated : !is_early) return;
     if (dialog && message_.is_request() && message_.method != kPrack &&
         std::exchange(leg_.acknowledgement, Acknowledgement::kReceived) == Acknowledgement::kTimedOut)
@@ -518,22 +566,23 @@ uint64_t get_transaction(const TrackerState& state, const SipMessage& message) {
   return state.make_key(find_sip_parameter(message.top_via, "branch"), message.sequence_number);
 }
 
-uint64_t hash_numbers(const TrackerState& state, const SipMessage& message) {
-  return state.make_key(get_sip_user(message.from), get_sip_user(message.to));
+uint32_t get_branch_key(const TrackerState& state, const SipMessage& message) {
+  return state.make_key(find_sip_parameter(find_last_via(message), "branch"), message.sequence_number);
 }
 
 void update_end(TrackerState& state, Leg& leg) {
   const auto continues_leg = [&](const Attempt& attempt) {
     return attempt.is_pending() && (leg.answered_at == 0 || attempt.outlasts_dialogs);
   };
-  const bool is_in_progress = !std::ranges::all_of(leg.dialogs, &Dialog::is_terminated) ||
+  const auto is_open = [](const Dialog& dialog) { return !dialog.is_terminated && !dialog.is_dormant; };
+  const bool is_in_progress = std::ranges::any_of(leg.dialogs, is_open) ||
                               std::ranges::any_of(leg.attempts, continues_leg) ||
                               awaits_relay_delete(state, leg);
   if (is_in_progress != (leg.end == 0)) {
     leg.end = is_in_progress ? 0 : leg.last_signaling_time;
     state.mark_changed(leg);
   }
-  if (!is_in_progress) leg.negotiations = std::vector<Negotiation>();
+  if (!is_in_progress && !leg.has_open_side()) leg.negotiations = std::vector<Negotiation>();
   update_hold(state, leg);
 }
 

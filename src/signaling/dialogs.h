@@ -9,8 +9,8 @@ namespace callcap::signaling {
 uint64_t get_origin(const Attempt& attempt);
 // See Attempt::transaction.
 uint64_t get_transaction(const TrackerState& state, const SipMessage& message);
-// Covers the users in the From and To headers.
-uint64_t hash_numbers(const TrackerState& state, const SipMessage& message);
+// Identifies the transaction of the user agent that sent the request, and so is equal on all hops of a proxy.
+uint32_t get_branch_key(const TrackerState& state, const SipMessage& message);
 
 // Ends or resumes `leg` according to its dialogs and attempts.
 void update_end(TrackerState& state, Leg& leg);

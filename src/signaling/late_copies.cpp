@@ -73,7 +73,9 @@ void LateCopies::prepare_invite(const SipMessage& invite, Hop& hop) {
 bool LateCopies::assign_to_previous_call(Leg& leg, const SipMessage& invite, const Hop& hop) {
   const bool is_received = hop.is_received_locally();
   const auto has_other_side = [&](const PreviousCall& call) {
-    if (!is_received) return std::ranges::count(call.keys, get_upstream_transaction(state_, invite)) != 0;
+    if (!is_received)
+      return std::ranges::count(call.keys, static_cast<uint32_t>(get_upstream_transaction(state_, invite))) !=
+             0;
     if (!call.missing_forwarded_keys.empty())
       return has_forwarded_invite(state_, call.missing_forwarded_keys, invite);
     // The proxy has hidden the caller's Via.

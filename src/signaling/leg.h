@@ -32,15 +32,15 @@ struct Attempt {
   bool has_request = false;  // False if only responses were seen.
   bool is_repeated = false;  // The INVITE was sent again after its rejection.
   uint32_t sequence_number = 0;
-  uint64_t numbers_hash = 0;             // See hash_numbers.
   uint64_t rejection_tag_hash = 0;       // Of the To tag in a final response other than 2xx.
   uint64_t answer_tag_hash = 0;          // Of the To tag in the first 2xx.
   std::vector<SdpMedia> repeated_offer;  // If `is_repeated`, or if a 2xx can outlast its negotiation.
   Duration end_delay = 0;                // The Hop::copy_delay of the final response.
   Timestamp bye_time = 0;                // Of the first BYE between its hosts in the dialog of its answer.
   uint64_t contact_hash = 0;             // Of the INVITE's Contact, or 0.
-  bool has_single_via = false;
-  bool has_ack = false;             // Between its hosts, in the dialog of its answer.
+  uint32_t branch_key = 0;               // See get_branch_key.
+  uint8_t side = 0;                      // Equal on the hops of one dialog, and higher after each B2BUA.
+  bool has_ack = false;                  // Between its hosts, in the dialog of its answer.
   bool outlasts_dialogs = false;    // Its server ended a dialog of its own while this attempt was pending.
   bool is_side_terminated = false;  // A BYE has ended this side of a B2BUA with the same tags on both.
   Duration start_delay = 0;         // The Hop::copy_delay of the first message.
@@ -52,8 +52,8 @@ struct Attempt {
   }
   void serialize(auto& archive) {
     archive(transaction, source, destination, source_host, destination_host, start, end, deadline, status,
-            has_request, is_repeated, sequence_number, numbers_hash, rejection_tag_hash, answer_tag_hash,
-            repeated_offer, end_delay, bye_time, contact_hash, has_single_via, has_ack, outlasts_dialogs,
+            has_request, is_repeated, sequence_number, rejection_tag_hash, answer_tag_hash, repeated_offer,
+            end_delay, bye_time, contact_hash, branch_key, side, has_ack, outlasts_dialogs,
             is_side_terminated, start_delay);
   }
 };
@@ -65,9 +65,12 @@ struct Dialog {
   bool is_bye_rejected = false;  // The other party may continue the dialog.
   bool is_acknowledged = false;  // The caller has sent a request or a 2xx in it.
   bool may_be_early = false;     // Only messages that an early dialog can have too have shown it.
+  // A B2BUA has ended one side with these tags, and the other has had no request since. Only its media stays
+  // bound.
+  bool is_dormant = false;
 
   void serialize(auto& archive) {
-    archive(tag_hash, is_terminated, is_bye_rejected, is_acknowledged, may_be_early);
+    archive(tag_hash, is_terminated, is_bye_rejected, is_acknowledged, may_be_early, is_dormant);
   }
 };
 
@@ -205,10 +208,16 @@ struct Ancestry {
 struct PreviousCall {
   LegIdentity identity;
   TimeRange range;  // From its Leg::start to the first message of the next call.
-  // The hashes of its callee tags, its INVITE transactions and its late control transactions.
-  std::vector<uint64_t> keys;
+  // The lower halves of the hashes of its callee tags, its SIP transactions and its late control
+  // transactions.
+  std::vector<uint32_t> keys;
+  bool is_answered = false;
   bool is_merged = false;  // It stands for several shed calls, and has the keys of only the last.
   Timestamp last_signaling_time = 0;
+  std::string open_state;  // Its serialized pb::LegRecord, unless it has ended.
+  // Unless kNoNode, the next call began during the setup of this one, and is a part of it if this host
+  // continues one of its dialogs.
+  HostId caller_host = kNoNode;
   // For LateCopies.
   bool lacks_sip = false;
   std::vector<uint32_t> missing_forwarded_keys;  // As in CopyEvidence.
@@ -216,7 +225,7 @@ struct PreviousCall {
 
   void serialize(auto& archive) {
     archive(identity, range, keys, is_merged, last_signaling_time, lacks_sip, missing_forwarded_keys,
-            incoming_gap_key);
+            incoming_gap_key, is_answered, open_state, caller_host);
   }
 };
 
@@ -420,12 +429,14 @@ struct LegBindings {
   std::vector<uint64_t> ended_binding_ids;
   std::vector<NodeId> media_nodes;
   MediaChanges media_changes;
+  // Of the open dialogs of one of Leg::previous_calls. Their bindings keep that call's identity.
+  std::vector<Negotiation> inherited_negotiations;
   bool has_direct_media = false;
   bool has_direct_candidates = false;
 
   void serialize(auto& archive) {
     archive(derived_bindings, ended_bindings, media_formats, local_bindings, ended_binding_ids, media_nodes,
-            media_changes, has_direct_media, has_direct_candidates);
+            media_changes, has_direct_media, has_direct_candidates, inherited_negotiations);
   }
 };
 
@@ -475,17 +486,17 @@ struct DialogMessages {
   void serialize(auto& archive) { archive(sent_keys, received_keys, is_complete); }
 };
 
-// See pb::FirstMessage. `caller_tag_hash` is 0 in a leg from the checkpoint of an earlier release.
 struct FirstMessage {
-  Timestamp loss_end = 0;  // See LegRecord.signaling_loss_end.
-  uint64_t transaction_key = 0;
-  uint32_t caller_tag_hash = 0;
+  Timestamp loss_end = 0;        // See LegRecord.signaling_loss_end.
+  uint32_t caller_tag_hash = 0;  // As in pb::FirstMessage.
+  HostId client_host = 0;        // Of its transaction, as is `server_host`.
+  HostId server_host = 0;
+  uint32_t sequence_number = 0;
   bool is_ack = false;
-  bool is_invite_accepted = false;
   bool is_from_callee = false;  // The callee started its transaction.
 
   void serialize(auto& archive) {
-    archive(loss_end, transaction_key, caller_tag_hash, is_ack, is_invite_accepted, is_from_callee);
+    archive(loss_end, caller_tag_hash, client_host, server_host, sequence_number, is_ack, is_from_callee);
   }
 };
 
@@ -531,8 +542,6 @@ struct Leg : LegParties,
   bool is_setup_divided = false;                    // See report_divided_setup.
   absl::InlinedVector<IpAddress, 3> sip_addresses;  // See add_sip_address. Only those of nodes.
   std::vector<PreviousCall> previous_calls;
-  HostId first_recipient_host = 0;  // Of the first SIP transaction.
-  uint32_t first_sequence_number = 0;
   uint32_t first_tag_hash = 0;     // As in LegRecord.
   Timestamp subscription_end = 0;  // See update_refer_subscription. 0 without a subscription.
   CopyEvidence copy_evidence;
@@ -541,6 +550,7 @@ struct Leg : LegParties,
   bool replaces_open_session = false;  // As in pb::ExpectationRecord.
   // Maintained by leg_history.h.
   FirstMessage first_message;
+  bool has_accepted_request = false;  // As in pb::LegRecord.
   absl::InlinedVector<uint32_t, 4> callee_tag_hashes;
   absl::InlinedVector<uint64_t, 4> transaction_keys;
 
@@ -551,6 +561,8 @@ struct Leg : LegParties,
                ? answered_at + kTransactionTimeout
                : kMaxTimestamp;
   }
+  // As in pb::LegRecord.
+  bool has_open_side() const { return end != 0 && std::ranges::any_of(dialogs, &Dialog::is_dormant); }
   bool is_on_hold() const { return !holds.empty() && holds.back().end == 0; }
   bool is_active() const { return has_sip ? end == 0 : !local_bindings.empty() || !negotiations.empty(); }
   LegIdentity get_identity() const { return {id, ancestry.root, admission == Admission::kShed, call_start}; }
@@ -568,9 +580,9 @@ struct Leg : LegParties,
             static_cast<LegCopyTimes&>(*this), static_cast<LegTableEntries&>(*this), id, start,
             last_signaling_time, last_media_time, has_sip, is_entry, is_originated, is_transit,
             is_start_missed, is_setup_divided, sip_addresses, previous_calls, first_tag_hash,
-            first_recipient_host, first_sequence_number, subscription_end, is_off_route, route_node,
-            route_hop, caller_node, copy_evidence, received_route_hash, has_missed_invite, dialog_messages,
-            first_message, callee_tag_hashes, transaction_keys, is_started_by_offer, replaces_open_session);
+            has_accepted_request, subscription_end, is_off_route, route_node, route_hop, caller_node,
+            copy_evidence, received_route_hash, has_missed_invite, dialog_messages, first_message,
+            callee_tag_hashes, transaction_keys, is_started_by_offer, replaces_open_session);
   }
 };
 

@@ -1,27 +1,31 @@
 #include "signaling/leg_history.h"
 
+#include "records/timeouts.h"
+#include "signaling/dialogs.h"
+#include "signaling/sip_address_moves.h"
+
 namespace callcap::signaling {
 namespace {
 
 using enum SipMethod;
 
-// Returns the Via of the user agent that sent the request, which proxies pass on.
-std::string_view find_last_via(const SipMessage& message) {
-  std::string_view via = message.top_via;
-  std::string_view headers = message.second_via.empty() ? "" : message.headers;
-  while (std::optional<SipHeader> header = take_sip_header(headers)) {
-    while (header->has_name("via", 'v') && !header->value.empty()) via = take_sip_value(header->value);
+// Returns an element of LegRecord.transaction_keys, or 0 if the method of `message` has none.
+uint64_t get_transaction_key(const TrackerState& state, const SipMessage& message, const Hop& hop) {
+  if (message.method != kInvite && message.method != kAck && message.method != kCancel &&
+      message.method != kBye)
+    return 0;
+  const Endpoint& client = (message.is_request() ? hop.source : hop.destination).endpoint;
+  const Endpoint& server = (message.is_request() ? hop.destination : hop.source).endpoint;
+  // An ACK has the CSeq of its INVITE, and some user agents repeat that of a re-INVITE. Each dialog of a
+  // forked call has its own sequence numbers.
+  uint64_t sequence_hash = 0;
+  if (message.method == kBye) {
+    sequence_hash =
+        state.make_key(client.address, server, message.sequence_number, message.to_tag, message.from_tag);
+  } else if (message.method == kInvite && (message.is_initial_invite() || !message.is_request())) {
+    sequence_hash = state.make_key(client.address, server, message.sequence_number, false);
   }
-  return via;
-}
-
-Timestamp get_loss_end(const TrackerState& state) {
-  return std::max(state.signaling_loss_end, state.options.state_start);
-}
-
-bool has_transaction_key(const SipMessage& message) {
-  return message.method == kInvite || message.method == kAck || message.method == kCancel ||
-         message.method == kBye;
+  return make_transaction_key(sequence_hash, get_branch_key(state, message));
 }
 
 // Beyond the limit, the values of the setup and the latest values remain.
@@ -31,31 +35,37 @@ void add_identifier(auto& values, auto value) {
   values.push_back(value);
 }
 
-// A leg from the checkpoint of an earlier release has its tags only in its dialogs.
-std::set<uint32_t> list_tag_hashes(const Leg& leg) {
-  std::set<uint32_t> hashes(leg.callee_tag_hashes.begin(), leg.callee_tag_hashes.end());
-  for (const Dialog& dialog : leg.dialogs) hashes.insert(static_cast<uint32_t>(dialog.tag_hash));
-  return hashes;
-}
-
-void write_first_message(const FirstMessage& message, pb::LegRecord& record) {
-  pb::FirstMessage& fact = *record.mutable_first_message();
-  fact.set_transaction_key(message.transaction_key);
-  fact.set_caller_tag_hash(message.caller_tag_hash);
-  fact.set_is_ack(message.is_ack);
-  fact.set_is_invite_accepted(message.is_invite_accepted);
+Instance make_instance(const TrackerState& state, const Leg& leg) {
+  const bool is_in_dialog =
+      leg.first_tag_hash != 0 || (leg.end_reason == EndReason::kBye && leg.attempts.empty());
+  const bool is_end_unknown = leg.is_start_missed && leg.end_reason == EndReason::kNoResponse;
+  Instance instance{.from_number = leg.from_number,
+                    .to_number = leg.to_number,
+                    .has_invite = !leg.is_start_missed,
+                    .has_open_side = leg.has_open_side(),
+                    .start = leg.start,
+                    .answer_time = leg.answered_at == 0 && is_in_dialog ? leg.start : leg.answered_at,
+                    .end = is_end_unknown ? 0 : leg.end,
+                    .subscription_end = leg.subscription_end,
+                    .last_time = leg.last_signaling_time,
+                    .tag_hashes = leg.callee_tag_hashes,
+                    .transaction_keys = leg.transaction_keys};
+  for (const Attempt& attempt : leg.attempts) {
+    instance.attempts.push_back({attempt.source_host, attempt.destination_host, attempt.start, attempt.end,
+                                 attempt.status < 200 ? 0u : attempt.status, attempt.bye_time != 0});
+  }
+  if (!leg.attempts.empty() || leg.end_reason == EndReason::kBye) return instance;
+  // The first message stands for the missed INVITE. A retry follows the ACK of a failure at once.
+  const FirstMessage& first = leg.first_message;
+  if (is_in_dialog) {
+    instance.attempts.push_back({first.client_host, first.server_host, leg.start, leg.start, 200});
+  } else if (first.is_ack && state.now > leg.start + kForkWindow) {
+    instance.answer_time = leg.start;
+  }
+  return instance;
 }
 
 }  // namespace
-
-uint64_t get_transaction_key(const TrackerState& state, const SipMessage& message, const Hop& hop) {
-  if (!has_transaction_key(message)) return 0;
-  const Endpoint& client = (message.is_request() ? hop.source : hop.destination).endpoint;
-  const Endpoint& server = (message.is_request() ? hop.destination : hop.source).endpoint;
-  return make_transaction_key(
-      state.make_key(client.address, server, message.sequence_number, message.method == kBye),
-      state.make_key(find_sip_parameter(find_last_via(message), "branch"), message.sequence_number));
-}
 
 bool may_belong_to_setup(const SipMessage& message) {
   return message.method == kInvite
@@ -63,78 +73,81 @@ bool may_belong_to_setup(const SipMessage& message) {
              : message.method == kCancel || message.method == kPrack || message.method == kAck;
 }
 
-FirstMessage make_first_message(const TrackerState& state, const SipMessage& message, const Hop& hop,
-                                bool is_from_caller) {
-  // Some user agents repeat the CSeq of a re-INVITE.
-  const bool is_reinvite = message.method == kInvite && message.is_request();
-  return {.loss_end = get_loss_end(state),
-          .transaction_key = is_reinvite ? 0 : get_transaction_key(state, message, hop),
+Timestamp get_loss_end(const TrackerState& state, const Leg& leg) {
+  if (has_address_left(state, leg)) return state.now;
+  return std::max({state.signaling_loss_end, state.options.state_start, leg.first_message.loss_end});
+}
+
+FirstMessage make_first_message(const TrackerState& state, const Leg& leg, const SipEvent& event) {
+  const SipMessage& message = event.message;
+  const bool is_from_caller = event.requester == DialogRole::kCaller;
+  const Hop hop = message.is_request() ? event.hop : event.hop.get_reverse();
+  return {.loss_end = get_loss_end(state, leg),
           .caller_tag_hash =
               static_cast<uint32_t>(state.make_token_key(is_from_caller ? message.from_tag : message.to_tag)),
+          .client_host = hop.source.host,
+          .server_host = hop.destination.host,
+          .sequence_number = message.sequence_number,
           .is_ack = message.method == kAck,
-          .is_invite_accepted = message.method == kInvite && !message.is_request() && message.status < 300,
           .is_from_callee = !is_from_caller};
 }
 
-void record_identifiers(const TrackerState& state, Leg& leg, const SipEvent& event) {
-  add_identifier(leg.callee_tag_hashes, static_cast<uint32_t>(event.tag_hash));
-  const bool may_lack_request = leg.is_start_missed || leg.start < get_loss_end(state) + kTransactionTimeout;
-  if ((event.message.is_request() && event.message.method != kAck) || may_lack_request)
-    add_identifier(leg.transaction_keys, get_transaction_key(state, event.message, event.hop));
+void record_callee_tag(Leg& leg, uint64_t tag_hash) {
+  add_identifier(leg.callee_tag_hashes, static_cast<uint32_t>(tag_hash));
+}
+
+void record_identifiers(TrackerState& state, Leg& leg, const SipEvent& event) {
+  const SipMessage& message = event.message;
+  record_callee_tag(leg, event.tag_hash);
+  const bool may_lack_request =
+      leg.is_start_missed ||
+      leg.start < std::max(state.signaling_loss_end, state.options.state_start) + kTransactionTimeout;
+  if ((!message.is_request() || message.method == kAck) && !may_lack_request) return;
+  const uint64_t key = get_transaction_key(state, message, event.hop);
+  // The response to a re-INVITE looks like that to an initial INVITE.
+  if (std::ranges::count(leg.transaction_keys, static_cast<uint32_t>(key)) == 0)
+    add_identifier(leg.transaction_keys, key);
+  const bool is_accepted = message.status / 100 == 2 && (message.method == kInvite || message.method == kBye);
+  if (leg.is_start_missed && is_accepted && !std::exchange(leg.has_accepted_request, true))
+    state.mark_changed(leg);
 }
 
 void publish_identifiers(const TrackerState& state, const Leg& leg, pb::LegRecord& record) {
+  record.set_is_instance(leg.has_sip);
   record.set_first_tag_hash(leg.first_tag_hash);
-  for (const uint32_t hash : list_tag_hashes(leg)) record.add_dialog_tag_hashes(hash);
+  record.mutable_dialog_tag_hashes()->Assign(leg.callee_tag_hashes.begin(), leg.callee_tag_hashes.end());
   record.mutable_transaction_keys()->Assign(leg.transaction_keys.begin(), leg.transaction_keys.end());
-  record.set_follows_state_loss(leg.previous_calls.empty() &&
-                                leg.start < state.options.state_start + kEndedLegTimeout);
-  if (!leg.is_start_missed) return;
-  // A loss can be reported just after the packets that follow it. A later one has not hidden the INVITE.
-  const bool has_first_message = leg.first_message.caller_tag_hash != 0;
-  const bool is_later_loss = has_first_message && get_loss_end(state) > leg.start + kSecond;
-  record.set_signaling_loss_end(is_later_loss ? leg.first_message.loss_end : get_loss_end(state));
-  if (!has_first_message) return;
-  write_first_message(leg.first_message, record);
-  record.mutable_first_message()->set_is_continued(std::ranges::any_of(
-      leg.dialogs, [](const Dialog& dialog) { return dialog.is_acknowledged || dialog.is_terminated; }));
+  // A loss can be reported just after the packets that follow it. A later one has not hidden an INVITE.
+  const Timestamp loss_end =
+      std::max(leg.first_message.loss_end,
+               state.signaling_loss_end > leg.start + kSecond ? 0 : state.signaling_loss_end);
+  if (leg.is_start_missed || leg.start < loss_end + kInactivityTimeout)
+    record.set_signaling_loss_end(loss_end);
+  if (!leg.is_start_missed || !leg.has_sip) return;
+  record.mutable_first_message()->set_caller_tag_hash(leg.first_message.caller_tag_hash);
+  record.set_has_accepted_request(leg.has_accepted_request);
 }
 
-DialogHistory get_dialog_history(const TrackerState& state, const Leg& leg) {
-  DialogHistory history{
-      .last_time = leg.last_signaling_time,
-      .answer_time = leg.answered_at != 0 || leg.first_tag_hash == 0 ? leg.answered_at : leg.start,
-      .end = leg.end,
-      .tag_hashes = list_tag_hashes(leg),
-      .transaction_keys = {leg.transaction_keys.begin(), leg.transaction_keys.end()}};
-  if (history.answer_time != 0 || history.end != 0) history.outcome_nodes = {state.options.node};
-  return history;
-}
-
-bool may_follow_hidden_outcome(const TrackerState& state, const Leg& leg, const SipMessage& message,
-                               const Hop& hop) {
-  return state.signaling_loss_end > leg.last_signaling_time + kForkWindow && leg.answered_at == 0 &&
-         (leg.has_pending_attempt() || (leg.final_status == 0 && leg.dialogs.empty())) &&
-         !leg.transaction_keys.empty() &&
-         !get_dialog_history(state, leg).has_branch(get_transaction_key(state, message, hop));
-}
-
-bool follows_missed_invite(const TrackerState& state, const Leg& leg, const SipMessage& message,
-                           const Hop& hop) {
-  if (state.signaling_loss_end <= leg.last_signaling_time || !leg.has_sip || message.method == kOther)
-    return false;
+ReuseEvidence compare_message(const TrackerState& state, const Leg& leg, const SipMessage& message,
+                              const Hop& hop) {
   const bool is_from_caller = message.from_tag.substr(0, kMaxNameSize) == leg.from_tag;
-  const std::string_view tag = is_from_caller ? message.to_tag : message.from_tag;
-  pb::LegRecord next;
-  next.set_start(state.now - hop.copy_delay);
-  next.set_signaling_loss_end(state.signaling_loss_end);
-  if (!tag.empty()) next.add_dialog_tag_hashes(static_cast<uint32_t>(state.make_token_key(tag)));
-  if (!tag.empty() && !may_belong_to_setup(message)) next.set_first_tag_hash(next.dialog_tag_hashes(0));
-  write_first_message(make_first_message(state, message, hop, is_from_caller), next);
-  const DialogHistory history = get_dialog_history(state, leg);
-  const bool has_other_tag = !tag.empty() && !history.has_tag(next.dialog_tag_hashes(0));
-  return is_other_call(history, next, state.options.node) ||
-         (has_other_tag && may_follow_hidden_outcome(state, leg, message, hop));
+  Instance later{
+      .from_number = get_sip_user(is_from_caller ? message.from : message.to).substr(0, kMaxNameSize),
+      .to_number = get_sip_user(is_from_caller ? message.to : message.from).substr(0, kMaxNameSize),
+      .has_invite = message.is_initial_invite(),
+      .start = state.now,
+      .loss_end = get_loss_end(state, leg)};
+  if (later.has_invite)
+    later.attempts.push_back({hop.source.host, hop.destination.host, state.now - hop.copy_delay});
+  if (const std::string_view tag = is_from_caller ? message.to_tag : message.from_tag; !tag.empty())
+    later.tag_hashes.push_back(state.make_token_key(tag));
+  if (const uint64_t key = get_transaction_key(state, message, hop)) later.transaction_keys.push_back(key);
+  Instance earlier = make_instance(state, leg);
+  // A stateful hop matches by the top Via, whatever the message has below it.
+  if (std::ranges::count(leg.attempts, get_transaction(state, message), &Attempt::transaction) != 0)
+    earlier.transaction_keys.insert(earlier.transaction_keys.end(), later.transaction_keys.begin(),
+                                    later.transaction_keys.end());
+  return collect_reuse_evidence({&earlier, 1}, later);
 }
 
 }  // namespace callcap::signaling

@@ -1,30 +1,24 @@
 #pragma once
 
-#include "records/dialog_history.h"
+#include "call_model/instance.h"
 #include "signaling/sip_event.h"
 
-// The identifiers in the messages of a leg, which distinguish it from other calls with its LegId.
+// The identifiers in the messages of a leg, which relate it to other instances with its LegId.
 namespace callcap::signaling {
 
-// Returns an element of LegRecord.transaction_keys. `hop` is that of `message`.
-uint64_t get_transaction_key(const TrackerState& state, const SipMessage& message, const Hop& hop);
 // True for the messages of an INVITE transaction that can follow its missed request.
 bool may_belong_to_setup(const SipMessage& message);
-FirstMessage make_first_message(const TrackerState& state, const SipMessage& message, const Hop& hop,
-                                bool is_from_caller);
+// Returns the time from which this node has missed no message of `leg`.
+Timestamp get_loss_end(const TrackerState& state, const Leg& leg);
+FirstMessage make_first_message(const TrackerState& state, const Leg& leg, const SipEvent& event);
 
-void record_identifiers(const TrackerState& state, Leg& leg, const SipEvent& event);
-// Sets the fields of `record` that is_other_call and DialogHistory need.
+void record_callee_tag(Leg& leg, uint64_t tag_hash);
+void record_identifiers(TrackerState& state, Leg& leg, const SipEvent& event);
+// Sets the fields of `record` that read_instance needs, besides its times and attempts.
 void publish_identifiers(const TrackerState& state, const Leg& leg, pb::LegRecord& record);
 
-DialogHistory get_dialog_history(const TrackerState& state, const Leg& leg);
-// True if a loss can have hidden the outcome of the attempts of `leg`, and `message` has none of their
-// branches. This node cannot tell a retry or fork from another call then. If the two have separate records,
-// the index decides by what other nodes have seen.
-bool may_follow_hidden_outcome(const TrackerState& state, const Leg& leg, const SipMessage& message,
-                               const Hop& hop);
-// True if `message`, which is no initial INVITE, needs a new leg because the INVITE of its call was missed.
-bool follows_missed_invite(const TrackerState& state, const Leg& leg, const SipMessage& message,
-                           const Hop& hop);
+// Compares `leg` with the instance that `message` would start.
+ReuseEvidence compare_message(const TrackerState& state, const Leg& leg, const SipMessage& message,
+                              const Hop& hop);
 
 }  // namespace callcap::signaling

@@ -16,7 +16,9 @@ namespace {
 constexpr Duration kMaxTimerInterval = kMinute;
 constexpr double kEvictionFill = 63.0 / 64;
 
-bool is_unanswered(const Leg& leg) { return leg.has_sip && leg.dialogs.empty(); }
+bool is_unanswered(const Leg& leg) {
+  return leg.has_sip && leg.dialogs.empty() && leg.inherited_negotiations.empty();
+}
 
 // A proxy that is not in the route of a dialog never sees its BYE. It keeps the leg for as long as it has
 // space, because a later INVITE can replace the dialog.
@@ -29,7 +31,8 @@ Duration get_answered_timeout(const TrackerState& state, const Leg& leg) {
 }
 
 Timestamp get_expiry_time(const TrackerState& state, const Leg& leg) {
-  if (!leg.is_active() && leg.local_bindings.empty()) {
+  if (!leg.is_active() && leg.local_bindings.empty() && leg.inherited_negotiations.empty() &&
+      !leg.has_open_side()) {
     return std::max(
         std::max(leg.last_signaling_time, leg.subscription_end) + kEndedLegTimeout,
         leg.ended_bindings.empty() ? 0 : get_retention_end(state, leg, leg.ended_bindings.back()));
@@ -78,6 +81,7 @@ void flush_leg(TrackerState& state, Leg& leg) {
 void remove_leg(TrackerState& state, Leg& leg, bool has_ended) {
   if (has_ended) {
     leg.negotiations.clear();
+    leg.inherited_negotiations.clear();
     update_bindings(state, leg);
   }
   flush_leg(state, leg);

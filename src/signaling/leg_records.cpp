@@ -32,8 +32,7 @@ bool is_unacknowledged_fork(const Leg& leg, const Attempt& attempt) {
          std::ranges::any_of(leg.attempts, is_acknowledged_sibling);
 }
 
-void publish_state(TrackerState& state, const Leg& leg, Timestamp time) {
-  pb::LegRecord& record = *state.add_record(leg.id, time).mutable_leg_state();
+void write_state(const TrackerState& state, const Leg& leg, pb::LegRecord& record) {
   record.set_call_id(escape_invalid_utf8(leg.call_id));
   record.set_from_tag(escape_invalid_utf8(leg.from_tag));
   record.set_from_number(escape_invalid_utf8(leg.from_number));
@@ -46,6 +45,7 @@ void publish_state(TrackerState& state, const Leg& leg, Timestamp time) {
   if (leg.end != 0) record.set_end_reason(get_end_reason_name(leg.end_reason));
   if (leg.end != 0 || leg.answered_at != 0) record.set_final_status(leg.final_status);
   set_encrypted_outcome(leg, record);
+  record.set_has_open_side(leg.has_open_side());
   record.set_is_on_hold(leg.is_silence_expected);
   record.set_has_srtp_keys(leg.has_srtp_keys);
   record.set_is_recording_session(leg.is_recording_session);
@@ -76,7 +76,8 @@ void publish_state(TrackerState& state, const Leg& leg, Timestamp time) {
     entry.set_start(attempt.start);
     entry.set_end(attempt.end);
     if (attempt.status >= 200) entry.set_final_status(attempt.status);
-    if (leg.end == 0 || attempt.bye_time < leg.end) entry.set_bye_time(attempt.bye_time);
+    if (leg.end == 0 || leg.has_open_side() || attempt.bye_time < leg.end)
+      entry.set_bye_time(attempt.bye_time);
     if (is_unacknowledged_fork(leg, attempt)) record.add_unacknowledged_forks(entry.destination());
   }
   for (const TimeRange& hold : leg.holds) *record.add_holds() = to_proto(hold);
@@ -127,6 +128,7 @@ void publish_expectations(TrackerState& state, Leg& leg) {
     fact.set_is_from_relay(is_relay_node(leg));
     fact.set_first_tag_hash(leg.first_tag_hash);
     fact.set_starts_session(expectation.start == leg.start && leg.is_started_by_offer);
+    fact.set_is_instance(fact.starts_session());
     const Timestamp last_command_time =
         std::max({state.signaling_loss_end, state.options.state_start,
                   leg.previous_calls.empty() ? 0 : leg.previous_calls.back().last_signaling_time});
@@ -258,6 +260,12 @@ std::string escape_invalid_utf8(std::string_view text) {
   }
 }
 
+std::string serialize_leg_state(const TrackerState& state, const Leg& leg) {
+  pb::LegRecord record;
+  write_state(state, leg, record);
+  return record.SerializeAsString();
+}
+
 void publish_leg(TrackerState& state, Leg& leg) {
   if (leg.unpublished_change_time != 0) update_encrypted_dialog(state, leg);
   leg.publication_deadline = 0;
@@ -274,7 +282,7 @@ void publish_leg(TrackerState& state, Leg& leg) {
   }
   if (leg.has_sip || leg.encrypted_dialog.is_outcome_unknown ||
       (leg.has_outside_controller && leg.parents.empty()))
-    publish_state(state, leg, time);
+    write_state(state, leg, *state.add_record(leg.id, time).mutable_leg_state());
   withdraw_disproved_gaps(state, leg);
   for (OpenGap& gap : leg.gaps) publish_open_gap(state, leg, gap);
 }

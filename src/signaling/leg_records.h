@@ -10,6 +10,8 @@ std::string escape_invalid_utf8(std::string_view text);
 
 // Publishes the state, expectations and gaps that changed since the last call.
 void publish_leg(TrackerState& state, Leg& leg);
+// Returns the pb::LegRecord that publish_leg would output.
+std::string serialize_leg_state(const TrackerState& state, const Leg& leg);
 
 // Publishes the link in the rows of both legs. `relation` is that of `other` to `leg`.
 void publish_link(TrackerState& state, const Leg& leg, const Leg& other, pb::LinkRecord::Relation relation,

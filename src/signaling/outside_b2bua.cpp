@@ -135,6 +135,9 @@ void link_remote_returned_leg(TrackerState& state, NodeId sender, const pb::Sign
   state.removed_legs.add_query();
   Leg* leg = state.open_leg(from_proto(invite.leg()));
   if (!leg) return;
+  // The sender has started another instance since the link.
+  if (!leg->has_sip && !leg->parents.empty() && leg->ancestry.link_time < invite.send_time())
+    reset_identity(state, *leg, item.time() - item.call_age());
   if (!leg->has_sip) leg->last_signaling_time = state.now;
   apply_peer_identity(state, *leg, sender, item);
   apply_candidates(state, *leg, candidates, invite.send_time());

@@ -10,8 +10,16 @@ namespace {
 bool has_key(const Leg& leg, uint64_t key) {
   return std::ranges::count(leg.attempts, key, &Attempt::transaction) != 0 ||
          std::ranges::count(leg.callee_tag_hashes, static_cast<uint32_t>(key)) != 0 ||
+         std::ranges::count(leg.requests, static_cast<uint32_t>(key), &DialogRequest::transaction) != 0 ||
          std::ranges::count(leg.dialogs, key, &Dialog::tag_hash) != 0 ||
          std::ranges::count(leg.negotiations, key, &Negotiation::tag_hash) != 0;
+}
+
+// True if an INVITE of `leg` has the Via branch and CSeq of one of `call`.
+bool repeats_branch(const Leg& leg, const PreviousCall& call) {
+  return std::ranges::any_of(leg.attempts, [&](const Attempt& attempt) {
+    return std::ranges::count(call.keys, static_cast<uint32_t>(attempt.transaction)) != 0;
+  });
 }
 
 }  // namespace
@@ -30,6 +38,9 @@ void add_previous_call(const TrackerState& state, Leg& leg) {
   }
   for (const Attempt& attempt : leg.attempts) call.keys.push_back(attempt.transaction);
   for (const Dialog& dialog : leg.dialogs) call.keys.push_back(dialog.tag_hash);
+  call.keys.insert(call.keys.end(), leg.callee_tag_hashes.begin(), leg.callee_tag_hashes.end());
+  for (const DialogRequest& request : leg.requests) call.keys.push_back(request.transaction);
+  call.is_answered = !leg.dialogs.empty();
   if (calls.size() > kMaxRecentCallCount) {
     call.range.start = calls.back().range.start;
     call.is_merged = true;
@@ -57,24 +68,29 @@ bool exceeds_previous_call_limit(const TrackerState& state, const Leg& leg) {
 
 PreviousCall* find_previous_call(const TrackerState& state, Leg& leg, const SipMessage& message) {
   if (leg.previous_calls.empty()) return nullptr;
-  // The transaction decides first, because the callee may reuse its tag too.
   const uint64_t transaction = get_transaction(state, message);
+  const bool is_from_caller = state.make_id(message.call_id, message.from_tag) == leg.id;
+  const uint64_t tag_hash = state.make_token_key(is_from_caller ? message.to_tag : message.from_tag);
   if (has_key(leg, transaction)) {
-    for (PreviousCall& call : leg.previous_calls) std::erase(call.keys, state.make_token_key(message.to_tag));
+    for (PreviousCall& call : leg.previous_calls) std::erase(call.keys, static_cast<uint32_t>(tag_hash));
     return nullptr;
   }
-  for (const uint64_t key :
-       {transaction, state.make_token_key(message.to_tag), state.make_token_key(message.from_tag)}) {
-    PreviousCall* call = find_previous_call_by_key(leg, key);
-    if (call && (!message.is_initial_invite() || state.now <= call->range.end + kRetransmissionWindow))
-      return call;
-  }
-  return nullptr;
+  // The transaction decides first, because the callee may reuse its tag too. A device can repeat both.
+  PreviousCall* call = find_previous_call_by_key(leg, transaction);
+  if (call && message.is_initial_invite())
+    return state.now <= call->range.end + kRetransmissionWindow ? call : nullptr;
+  const bool is_retransmission =
+      call && state.now <= call->range.end + kRetransmissionWindow && !repeats_branch(leg, *call);
+  if (is_retransmission) return call;
+  if (message.is_initial_invite() || has_key(leg, tag_hash)) return nullptr;
+  PreviousCall* tag_call = find_previous_call_by_key(leg, tag_hash);
+  return tag_call ? tag_call : call;
 }
 
 PreviousCall* find_previous_call_by_key(Leg& leg, uint64_t key) {
   for (PreviousCall& call : std::views::reverse(leg.previous_calls)) {
-    if (std::ranges::count(call.keys, key) != 0) return has_key(leg, key) ? nullptr : &call;
+    if (std::ranges::count(call.keys, static_cast<uint32_t>(key)) != 0)
+      return has_key(leg, key) ? nullptr : &call;
   }
   return nullptr;
 }

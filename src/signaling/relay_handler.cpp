@@ -161,7 +161,11 @@ std::vector<Leg*> RelayHandler::find_legs_by_alias(const RelayMessage& command, 
   for (const std::string* tag : {&command.from_tag, &command.to_tag}) {
     std::vector<Leg*> legs = state_.find_alias_legs(state_.make_id(command.call_id, *tag).tag_hash,
                                                     /*prefers_relay_session=*/true);
-    if (is_offer) std::erase_if(legs, std::not_fn(&Leg::is_active));
+    // A session whose first command had both tags may have the callee's as its id, and the next call has not.
+    std::erase_if(legs, [&](const Leg* leg) {
+      return is_offer &&
+             (!leg->is_active() || (command.to_tag.empty() && !leg->has_sip && leg->first_tag_hash != 0));
+    });
     if (!legs.empty()) return legs;
   }
   // An unknown tag may be of another call with the Call-ID. A controller in the fabric can tell from its SIP.
@@ -302,8 +306,8 @@ Negotiation* RelayHandler::update_side(Leg& leg, const Hop& hop, const Transacti
   if (leg.has_sip && !hop.is_received_locally())
     leg.has_own_relay_party |= has_unannounced_port(state_, leg, media);
   // The controller of another relay learns the same addresses from SIP.
-  const bool is_redundant =
-      leg.has_sip && (leg.end != 0 || (!hop.is_received_locally() && !leg.has_own_relay_party));
+  const bool is_redundant = leg.has_sip && ((leg.end != 0 && !leg.has_open_side()) ||
+                                            (!hop.is_received_locally() && !leg.has_own_relay_party));
   if (media.empty() || transaction.operation == RelayOperation::kOther ||
       transaction.operation == RelayOperation::kSubscribe || is_redundant)
     return nullptr;

@@ -10,6 +10,7 @@
 #include "signaling/dialog_tags.h"
 #include "signaling/dialogs.h"
 #include "signaling/indirect_hops.h"
+#include "signaling/inherited_dialogs.h"
 #include "signaling/late_linking.h"
 #include "signaling/leg_history.h"
 #include "signaling/leg_lifetime.h"
@@ -40,12 +41,8 @@ void set_first_message(const TrackerState& state, Leg& leg, const SipEvent& even
   leg.is_entry = !event.hop.source.is_other_node();
   leg.is_originated = event.hop.source.node == kThisNode;
   leg.is_start_missed = !event.message.is_initial_invite();
-  leg.first_recipient_host = (event.message.is_request() ? event.hop.destination : event.hop.source).host;
-  leg.first_sequence_number = event.message.sequence_number;
   leg.first_tag_hash = may_belong_to_setup(event.message) ? 0 : static_cast<uint32_t>(event.tag_hash);
-  if (leg.is_start_missed)
-    leg.first_message =
-        make_first_message(state, event.message, event.hop, event.requester == DialogRole::kCaller);
+  leg.first_message = make_first_message(state, leg, event);
 }
 
 // True if `event` is the first INVITE of `leg`, whose HEP copy that of a response has overtaken. A
@@ -60,8 +57,9 @@ bool is_overtaken_invite(const TrackerState& state, const Leg& leg, const SipEve
 // callee's request says nothing about that of the INVITE.
 bool continues_earlier_setup(const Leg& leg, const SipEvent& event) {
   return event.requester == DialogRole::kCaller && may_belong_to_setup(event.message) &&
-         (leg.first_message.is_from_callee ? std::ranges::all_of(leg.dialogs, &Dialog::may_be_early)
-                                           : event.message.sequence_number < leg.first_sequence_number);
+         (leg.first_message.is_from_callee
+              ? std::ranges::all_of(leg.dialogs, &Dialog::may_be_early)
+              : event.message.sequence_number < leg.first_message.sequence_number);
 }
 
 void start_sip(TrackerState& state, Leg& leg, const SipEvent& event) {
@@ -417,6 +415,7 @@ void apply_message(TrackerState& state, const DialogMatch& match, const SipMessa
   }
   const size_t negotiation_count = leg.negotiations.size();
   update_dialogs(state, leg, event);
+  const bool has_ended_inherited_media = end_replaced_media(leg, event);
   link_by_dialog(state, leg, event);
   if (leg.admission != Admission::kShed) detect_hidden_caller(state, leg, event);
   check_copies(state, leg, event);
@@ -437,7 +436,7 @@ void apply_message(TrackerState& state, const DialogMatch& match, const SipMessa
     state.open_gap(leg, OpenGap::Kind::kMulticast, leg.start);
   check_description(state, leg, event.description);
   check_description(state, leg, event.early_session);
-  if (may_change_media(event) || leg.negotiations.size() != negotiation_count)
+  if (may_change_media(event) || has_ended_inherited_media || leg.negotiations.size() != negotiation_count)
     update_bindings(state, leg, {hop.is_hep_copy, static_cast<uint16_t>(hop.copy_delay / kMillisecond)});
   end_bypassed_bindings(state, leg);
   commit_leg(state, leg);
@@ -455,7 +454,8 @@ MessageOwner handle_sip_message(TrackerState& state, const SipMessage& message, 
       match.leg) {
     leg = match.leg;
     apply_message(state, match, message, hop, is_complete);
-  } else if (const PreviousCall* previous = leg ? find_previous_call(state, *leg, message) : nullptr) {
+  } else if (PreviousCall* previous = leg ? find_previous_call(state, *leg, message) : nullptr;
+             previous && !continue_previous_call(state, *leg, *previous, message, hop)) {
     return make_owner(leg, previous);
   } else if (is_usable) {
     if (!leg && !proves_call(message)) return make_owner(find_masked_dialog(state, message, hop));

@@ -15,6 +15,7 @@
 #include "signaling/channel_handler.h"
 #include "signaling/control_session.h"
 #include "signaling/dialog_tags.h"
+#include "signaling/inherited_dialogs.h"
 #include "signaling/late_copies.h"
 #include "signaling/leg_lifetime.h"
 #include "signaling/leg_records.h"
@@ -83,8 +84,8 @@ class Tracker::Implementation : public MessageSink {
         item.has_reversed_leg() ? find_reversed_leg(id, from_proto(item.reversed_leg())) : nullptr;
     // If both nodes missed the start, the smaller id becomes the parent.
     if (item.has_reversed_leg() && (!reversed || (reversed->is_start_missed && id < reversed->id))) return;
-    const bool needs_known_leg =
-        item.has_ended_binding_id() || item.is_media_running() || item.has_media_state();
+    const bool needs_known_leg = item.has_ended_binding_id() || item.starts_instance() ||
+                                 item.is_media_running() || item.has_media_state();
     Leg* leg = needs_known_leg ? state_.legs.find_leg(id) : state_.open_leg(id);
     if (!leg) return;
     // The identity in such an item can be that of a previous call.
@@ -93,13 +94,14 @@ class Tracker::Implementation : public MessageSink {
       return;
     const Timestamp call_start = item.time() - item.call_age();
     const NodeId sender_id = state_.get_node_id(sender);
+    if (item.starts_instance()) return inherit_peer_bindings(state_, *leg, call_start);
     leg = &select_call_of_peer_item(state_, *leg, sender_id, call_start);
     if (!leg->has_sip && !item.has_media_state())
       leg->last_signaling_time = std::max(leg->last_signaling_time, std::min(item.time(), state_.now));
     if (!item.has_ended_binding_id() || call_start + kOrderingMargin >= leg->call_start)
       apply_peer_identity(state_, *leg, sender_id, item);
     if (reversed) {
-      leg->call_id = reversed->call_id;
+      if (leg->call_id.empty()) leg->call_id = reversed->call_id;
       link_legs(state_, *leg, *reversed, "call_id");
     }
     apply_peer_binding(state_, *leg, sender, item);

@@ -56,6 +56,7 @@ struct Binding {
   bool is_encrypted = false;
   bool is_tcp = false;
   bool is_shared = false;            // Other nodes own the address too, so the media may not pass this node.
+  bool is_inherited = false;         // A later call with the LegId has started while it was open.
   bool is_sender_off_route = false;  // See Leg::is_off_route.
   std::string route_node;            // See Leg::route_node.
   // A SIP message of the leg ended it, and no timeout. Set only in the output of an ended binding.
@@ -68,7 +69,7 @@ struct Binding {
   void serialize(auto& archive) {
     archive(id, local, local_rtcp, peer, peer_rtcp, signaling_address, range, answer_time, is_relay_port,
             is_originated, is_start_missed, peer_role, is_encrypted, is_shared, media_type, rtp_maps, is_tcp,
-            identity, call_start, sender, hep, is_sender_off_route, route_node);
+            identity, call_start, sender, hep, is_inherited, is_sender_off_route, route_node);
   }
 };
 

@@ -23,12 +23,13 @@ bool is_group_finished(const CallGroup& group, const CoverageTable& coverage, Ti
   }
   return !calls.empty() && std::ranges::all_of(calls, [&](const Call& call) {
     const CallEnd end = find_call_end(call, coverage);
-    const auto awaits_notify = [&](const CallLeg& leg) {
+    const auto awaits_message = [&](const CallLeg& leg) {
       return std::ranges::any_of(leg.states, [&](const pb::Record* record) {
-        return position < record->leg_state().subscription_end() + kTailDuration;
+        return position < record->leg_state().subscription_end() + kTailDuration ||
+               record->leg_state().has_open_side();
       });
     };
-    if (std::ranges::any_of(call.legs, awaits_notify)) return false;
+    if (std::ranges::any_of(call.legs, awaits_message)) return false;
     // A call that timed out can resume, and a written dump has no later revision.
     return end.is_observed() && end.time + kTailDuration <= position;
   });

@@ -1,0 +1,1 @@
+callcap_add_module(call_model DEPENDS callcap_records)

@@ -1,0 +1,67 @@
+#include "call_model/reuse.h"
+
+namespace callcap {
+namespace {
+
+using enum Reuse;
+using Phase = ReuseEvidence::Phase;
+using Sender = ReuseEvidence::Sender;
+using Numbers = ReuseEvidence::Numbers;
+using Loss = ReuseEvidence::Loss;
+using Overlap = ReuseEvidence::Overlap;
+
+Reuse decide_for_invite(const ReuseEvidence& evidence) {
+  if (evidence.transaction == Identifier::kCommon || evidence.overlap == Overlap::kOnOtherNode)
+    return kSameCall;
+  const bool is_reused = evidence.transaction == Identifier::kReused;
+  if (evidence.sender == Sender::kOpenAttempt && !is_reused) return kSameCall;
+  if (evidence.dialog == Identifier::kCommon && !evidence.has_reused_sequence && !is_reused) return kSameCall;
+  if (evidence.numbers == Numbers::kBothDifferent) return kOtherCall;
+  if (evidence.overlap == Overlap::kOnSameNode) return kUndecided;
+  if (is_reused) return kOtherCall;
+  const bool has_other_number = evidence.numbers == Numbers::kOneDifferent;
+  switch (evidence.phase) {
+    case Phase::kSetup:
+    case Phase::kAnswered:
+      if (evidence.is_setup_over) return kOtherCall;
+      // A fork can have another sender, another callee and an equal CSeq.
+      if (evidence.is_setup_observed) return kSameCall;
+      return has_other_number || (evidence.phase == Phase::kAnswered && evidence.has_reused_sequence)
+                 ? kOtherCall
+                 : kUndecided;
+    case Phase::kFailed:
+      if (evidence.is_setup_over || has_other_number) return kOtherCall;
+      if (evidence.is_setup_observed) return kSameCall;
+      return evidence.sender == Sender::kFailedAttempt && evidence.numbers == Numbers::kEqual &&
+                     evidence.loss == Loss::kNone
+                 ? kSameCall
+                 : kUndecided;
+    case Phase::kEnded:
+      return kOtherCall;
+  }
+  __builtin_unreachable();
+}
+
+Reuse decide_for_missed_invite(const ReuseEvidence& evidence) {
+  const bool is_open = evidence.phase == Phase::kSetup || evidence.phase == Phase::kAnswered;
+  // The INVITE of another call would have been captured.
+  if (is_open && evidence.loss == Loss::kNone) return kSameCall;
+  if (evidence.transaction == Identifier::kCommon || evidence.overlap == Overlap::kOnOtherNode)
+    return kSameCall;
+  if (evidence.dialog == Identifier::kCommon) {
+    if (evidence.has_reused_sequence) return kOtherCall;
+    if (is_open || evidence.loss == Loss::kNone) return kSameCall;
+    // A party rejects a request in a dialog that has ended.
+    return evidence.acceptance == ReuseEvidence::Acceptance::kNone ? kSameCall : kUndecided;
+  }
+  if (evidence.overlap == Overlap::kOnSameNode) return kUndecided;
+  return evidence.phase == Phase::kEnded ? kOtherCall : kUndecided;
+}
+
+}  // namespace
+
+Reuse decide_reuse(const ReuseEvidence& evidence) {
+  return evidence.has_invite ? decide_for_invite(evidence) : decide_for_missed_invite(evidence);
+}
+
+}  // namespace callcap
