@@ -25,7 +25,7 @@ def send_next_callee(capture, incoming, start):
 
 
 @pytest.mark.parametrize(("is_caller_answered", "next_start"),
-                         [(True, 5.2), (False, 5.2), pytest.param(True, 9, marks=EXPECTED_FAILURE)])
+                         [(True, 5.2), (False, 5.2), (True, 9), (True, 100)])
 def test_bye_of_the_first_callee_does_not_end_the_callers_side(tmp_path, is_caller_answered, next_start):
     capture = LabelledCapture()
     incoming = make_dialog(capture, CALLER, SERVER)
@@ -41,6 +41,26 @@ def test_bye_of_the_first_callee_does_not_end_the_callers_side(tmp_path, is_call
     capture.send_audio("call", 0.4, 5, *ACCESS_PATH, (SERVER, 20002), (CALLEE, 6000))
     outgoing.send_bye(5.02, is_from_callee=True)
     send_next_callee(capture, incoming, next_start)
+    capture.assert_dumps(tmp_path)
+
+
+@pytest.mark.parametrize("course", ["silent_pause", "rejected_info", "no_bye"])
+def test_announcement_long_after_the_bye_of_the_callee_is_in_the_dump(tmp_path, course):
+    capture = LabelledCapture()
+    incoming = make_dialog(capture, CALLER, SERVER)
+    outgoing = make_dialog(capture, SERVER, CALLEE, to_tag=incoming.to_tag)
+    incoming.send_invite(0, ACCESS_PATH[0])
+    outgoing.send_invite(0.01, (SERVER, 20002))
+    outgoing.send_answer(0.3, (CALLEE, 6000))
+    incoming.send_answer(0.31, ACCESS_PATH[1])
+    capture.send_audio("call", 0.4, 5, *ACCESS_PATH, (SERVER, 20002), (CALLEE, 6000))
+    outgoing.send_bye(5.02, is_from_callee=True)
+    if course == "rejected_info":
+        incoming.send_message(6, "INFO", number=2)
+        incoming.send_message(6.01, "INFO", 481, number=2)
+    capture.send_audio("call", 9, 70, *ACCESS_PATH)
+    if course != "no_bye":
+        incoming.send_bye(70.1)
     capture.assert_dumps(tmp_path)
 
 
@@ -98,7 +118,6 @@ def test_rejected_cancel_without_a_final_response_ends_the_call(tmp_path):
     assert get_end(capture, tmp_path) == ("no_response", 4)
 
 
-@EXPECTED_FAILURE
 def test_quick_redial_after_a_call_without_a_bye_is_another_call(tmp_path):
     capture = LabelledCapture()
     for call, start in ("first", 0), ("second", 9):
@@ -153,12 +172,13 @@ def test_late_answer_has_the_offer_of_its_attempt(tmp_path, cause):
     capture.assert_dumps(tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/spiral-after-answer.md")
 def test_call_that_returns_from_another_address_has_one_dump(tmp_path):
     capture = LabelledCapture()
     first, second = make_dialog(capture, SERVER, CALLEE), make_dialog(capture, OTHER_CALLEE, SERVER)
     for dialog, start in (first, 0), (second, 36):
         dialog.send_invite(start, (dialog.caller, 20000 + start))
         dialog.send_answer(start + 1, (dialog.callee, 30000 + start))
+        path = (dialog.caller, 20000 + start), (dialog.callee, 30000 + start)
+        capture.send_audio("call", start + 1.1, 45, *path)
         dialog.send_bye(45)
     capture.assert_dumps(tmp_path)

@@ -83,9 +83,12 @@ void CallScript::send_message(const Transaction& transaction, int status) {
   }
   if (!is_from_caller) std::ranges::reverse(path);
   std::array<std::string, 2> parties = {
-      "<sip:100@host>;tag=caller",
-      "<sip:200@host>" + (transaction.is_initial && status == 0 ? "" : ";tag=" + callee_tag_)};
+      "<sip:100@host>;tag=caller", "<sip:" + callee_number_ + "@host>" +
+                                       (transaction.is_initial && status == 0 ? "" : ";tag=" + callee_tag_)};
   if (transaction.requester == kCallee) std::ranges::reverse(parties);
+  std::set<std::string> identifiers;
+  if (!transaction.is_initial || status != 0) identifiers.insert(callee_tag_);
+  if (transaction.method != "UPDATE") identifiers.insert(transaction.branch);
   for (const size_t hop : {0, 1}) {
     std::string vias = fmt::format("Via: SIP/2.0/UDP agent;branch=z9hG4bK{}\r\n", transaction.branch);
     if ((hop == 1) == (status == 0))
@@ -98,8 +101,10 @@ void CallScript::send_message(const Transaction& transaction, int status) {
         bodies[hop].size(), bodies[hop]);
     fabric_.send_udp(time_ + 0.01, {{path[hop], path[hop + 1]}}, as_bytes(message), call_.id);
     if (hop == 0 && path_.has_relay_control) send_relay_command(transaction, status, bodies[0], bodies[1]);
-    steps_.push_back({time_, fmt::format("{}:{}{}", step_prefix_, transaction.method,
-                                         status == 0 ? "" : "/" + std::to_string(status))});
+    steps_.push_back({time_,
+                      fmt::format("{}:{}{}", step_prefix_, transaction.method,
+                                  status == 0 ? "" : "/" + std::to_string(status)),
+                      call_.id, identifiers});
     skip_time(kStepSeconds);
   }
 }

@@ -29,6 +29,8 @@ class CallScript {
   struct Step {
     double time = 0;
     std::string name;  // Such as "first:INVITE/200", with "late" for the call after start_late_messages.
+    std::string call;
+    std::set<std::string> identifiers;  // Its callee tag, and its branch in an INVITE or BYE transaction.
   };
 
   static constexpr double kStepSeconds = 0.1;
@@ -39,6 +41,7 @@ class CallScript {
   void start_call(const std::string& name);
   void start_late_messages();
   void set_callee_tag(const std::string& tag) { callee_tag_ = tag; }
+  void set_callee_number(const std::string& number) { callee_number_ = number; }
   void skip_time(double seconds) { time_ += seconds; }
 
   Transaction send_invite();
@@ -67,6 +70,7 @@ class CallScript {
   int token_count_ = 0;
   std::array<int, 2> sequence_numbers_ = {};  // By Party.
   std::string callee_tag_;
+  std::string callee_number_ = "200";
   double time_ = 10;
   Transaction last_invite_;
   std::string step_prefix_;

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include <random>
+
 #include "unit/correlate/outage_run.h"
 
 // Two consecutive calls with one Call-ID and From tag, and an outage over each range of their SIP messages.
@@ -61,6 +63,12 @@ void repeat_answer(CallScript& script) { script.send_response(script.get_last_in
 template <CallScript::Party kRequester>
 void send_late_reinvite(CallScript& script) {
   const CallScript::Transaction invite = script.send_request("INVITE", kRequester);
+  script.send_response(invite, 481);
+  script.send_ack(invite, /*is_answered=*/false);
+}
+
+void send_accepted_late_reinvite(CallScript& script) {
+  const CallScript::Transaction invite = script.send_request("INVITE");
   script.send_response(invite, 200);
   script.send_ack(invite);
 }
@@ -74,13 +82,6 @@ using Steps = std::vector<CallScript::Step>;
 size_t find_step(const Steps& steps, std::string_view prefix) {
   return std::ranges::find_if(steps, [&](const auto& step) { return step.name.starts_with(prefix); }) -
          steps.begin();
-}
-
-// Returns the step in which the proxy receives the final response of the first call, or forwards its
-// rejection.
-size_t find_outcome_step(const Steps& steps) {
-  const size_t answer_step = find_step(steps, "first:INVITE/200");
-  return answer_step < steps.size() ? answer_step : find_step(steps, "first:INVITE/486") + 1;
 }
 
 // Checks each range of steps for which `is_selected` returns true, with and without the loss of the node's
@@ -101,54 +102,44 @@ void check_outages(OutageScenario scenario,
   }
 }
 
-// Omits the outages of KnownIssueOutageHidesAnOutcomeAndTheNextInvite.
-void check_decidable_outages(const OutageScenario& scenario) {
-  check_outages(scenario, [&](const Steps& steps, size_t first, size_t last) {
-    return scenario.path.callee == kGateway || first > find_outcome_step(steps) ||
-           last + scenario.path.has_relay_control < find_step(steps, "second");
-  });
+void check_all_outages(const OutageScenario& scenario) {
+  check_outages(scenario, [](const Steps&, size_t, size_t) { return true; });
 }
 
-TEST(MissedSignalingTest, CallAfterACallWithABye) {
-  check_decidable_outages({send_call, send_call<kCallee>});
-}
+TEST(MissedSignalingTest, CallAfterACallWithABye) { check_all_outages({send_call, send_call<kCallee>}); }
 
-TEST(MissedSignalingTest, CallAfterAByeOfTheCallee) {
-  check_decidable_outages({send_call<kCallee>, send_call, 5});
-}
+TEST(MissedSignalingTest, CallAfterAByeOfTheCallee) { check_all_outages({send_call<kCallee>, send_call, 5}); }
 
 TEST(MissedSignalingTest, CallAfterACallWithoutABye) {
-  check_decidable_outages({send_call_without_bye, send_call, 5});
-  check_decidable_outages({send_call_without_bye, send_rejected_call, 50, kToGateway});
+  check_all_outages({send_call_without_bye, send_call, 5});
+  check_all_outages({send_call_without_bye, send_rejected_call, 50, kToGateway});
 }
 
-TEST(MissedSignalingTest, CallAfterARejectedCall) {
-  check_decidable_outages({send_rejected_call, send_call});
-}
+TEST(MissedSignalingTest, CallAfterARejectedCall) { check_all_outages({send_rejected_call, send_call}); }
 
 TEST(MissedSignalingTest, RetryAfterAnEarlyUpdateOfTheCaller) {
-  check_decidable_outages({send_retried_call<kCaller>, send_rejected_call, 5});
+  check_all_outages({send_retried_call<kCaller>, send_rejected_call, 5});
 }
 
 TEST(MissedSignalingTest, RetryAfterAnEarlyUpdateOfTheCallee) {
-  check_decidable_outages({send_retried_call<kCallee>, send_rejected_call, 5});
+  check_all_outages({send_retried_call<kCallee>, send_rejected_call, 5});
 }
 
 TEST(MissedSignalingTest, CallAfterAFork) {
-  check_decidable_outages({send_forked_call, send_call, 5, kWithAllNodes});
+  check_all_outages({send_forked_call, send_call, 5, kWithAllNodes});
 }
 
 TEST(MissedSignalingTest, CallAfterReinvites) {
-  check_decidable_outages({send_call_with_reinvites, send_rejected_call, 5});
+  check_all_outages({send_call_with_reinvites, send_rejected_call, 5});
 }
 
 TEST(MissedSignalingTest, RelaySessionBeforeAMissedInvite) {
-  check_decidable_outages({send_call, send_rejected_call, 50, kWithRelayControl});
-  check_decidable_outages({send_call_without_bye, send_call<kCallee>, 5, kWithRelayControl});
+  check_all_outages({send_call, send_rejected_call, 50, kWithRelayControl});
+  check_all_outages({send_call_without_bye, send_call<kCallee>, 5, kWithRelayControl});
 }
 
 TEST(MissedSignalingTest, OutageOfTheGateway) {
-  check_decidable_outages({send_call_without_bye, send_call, 5, kWithAllNodes, kGateway});
+  check_all_outages({send_call_without_bye, send_call, 5, kWithAllNodes, kGateway});
 }
 
 TEST(MissedSignalingTest, LateMessageStaysInItsCall) {
@@ -172,14 +163,32 @@ TEST(MissedSignalingTest, CallThatRepeatsBothTagsHasOtherBranches) {
                 });
 }
 
-// README.md describes these known issues.
-TEST(MissedSignalingTest, KnownIssueOutageHidesAnOutcomeAndTheNextInvite) {
-  OutageRun run({send_call, send_call, 5});
-  const Steps steps = run.get_script().get_steps();
-  const auto violations = run.find_violations(find_outcome_step(steps), find_step(steps, "second:ACK"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(violations, IsEmpty()), "foreign");
+// The second call has another callee, so no removal of messages leaves the messages of a retry.
+TEST(MissedSignalingTest, RemovingAnyMessagesMergesNoCalls) {
+  constexpr std::array<CallFlow, 8> kFlows = {
+      send_call,          send_call<kCallee>,         send_call_without_bye,
+      send_rejected_call, send_retried_call<kCaller>, send_retried_call<kCallee>,
+      send_forked_call,   send_call_with_reinvites};
+  constexpr std::array kPaths = {ScriptPath{}, kToGateway, kWithRelayControl, kWithAllNodes};
+  for (uint32_t seed = 1; seed <= 400; ++seed) {
+    std::mt19937 random(seed);
+    const auto draw = [&](const auto& values) { return values[random() % values.size()]; };
+    OutageScenario scenario{draw(kFlows), draw(kFlows), draw(std::array{5.0, 20.0, 50.0}), draw(kPaths)};
+    scenario.loses_state = random() % 2 == 0;
+    scenario.second_callee = "201";
+    OutageRun run(scenario);
+    std::vector<std::pair<size_t, size_t>> missed_ranges;
+    const size_t step_count = run.get_script().get_steps().size();
+    for (size_t first = random() % 8; first < step_count;
+         first = missed_ranges.back().second + 2 + random() % 8)
+      missed_ranges.emplace_back(first, std::min(first + random() % 10, step_count - 1));
+    EXPECT_THAT(run.find_violations(missed_ranges),
+                ::testing::Each(::testing::Not(::testing::AnyOf("foreign", "erased", "silent_loss"))))
+        << "seed " << seed << ", missed steps " << ::testing::PrintToString(missed_ranges);
+  }
 }
 
+// README.md describes these known issues.
 TEST(MissedSignalingTest, KnownIssueOutageHidesAByeAndTheSetupOfACallWithBothTags) {
   OutageRun run({send_call_with_constant_tag, send_call_with_constant_tag, 5});
   const Steps steps = run.get_script().get_steps();
@@ -187,12 +196,19 @@ TEST(MissedSignalingTest, KnownIssueOutageHidesAByeAndTheSetupOfACallWithBothTag
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(violations, IsEmpty()), "foreign");
 }
 
-TEST(MissedSignalingTest, KnownIssueLateReinviteAndAnOutageMixTwoCallsOnARelay) {
-  OutageRun run({send_call, send_call, 50, kWithAllNodes, kGateway, false, send_late_reinvite<kCaller>});
+TEST(MissedSignalingTest, OutageOfTheGatewayInALateReinvite) {
+  for (const double pause_seconds : {5, 50}) {
+    check_outages(
+        {send_call, send_call, pause_seconds, kWithAllNodes, kGateway, false, send_late_reinvite<kCaller>},
+        [](const Steps& steps, size_t first, size_t) { return first >= find_step(steps, "late"); });
+  }
+}
+
+TEST(MissedSignalingTest, AcceptedLateReinviteMixesNoCallsOnARelay) {
+  OutageRun run({send_call, send_call, 50, kWithAllNodes, kGateway, false, send_accepted_late_reinvite});
   const Steps steps = run.get_script().get_steps();
-  const auto violations =
-      run.find_violations(find_step(steps, "late:INVITE/200"), find_step(steps, "second"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(violations, IsEmpty()), "foreign");
+  EXPECT_THAT(run.find_violations(find_step(steps, "late:INVITE/200"), find_step(steps, "second")),
+              IsEmpty());
 }
 
 }  // namespace

@@ -23,18 +23,21 @@ OutageRun::OutageRun(const OutageScenario& scenario) : scenario_(scenario), scri
   }
   script_.skip_time(scenario.pause_seconds);
   script_.start_call("second");
+  script_.set_callee_number(scenario.second_callee);
   scenario.second_flow(script_);
 }
 
-std::set<std::string> OutageRun::find_violations(size_t first_step, size_t last_step) {
-  const double start = script_.get_steps()[first_step].time;
-  const double end = script_.get_steps()[last_step].time + CallScript::kStepSeconds;
-  outage_ = {get_time(start), get_time(end)};
-  fabric_.run_until(start);
-  fabric_.get_node(scenario_.failed_node).outage = outage_;
-  if (scenario_.loses_state) fabric_.replace_engine(scenario_.failed_node);
-  fabric_.run_until(end);
-  if (scenario_.loses_state) fabric_.replace_engine(scenario_.failed_node);
+std::set<std::string> OutageRun::find_violations(
+    const std::vector<std::pair<size_t, size_t>>& missed_ranges) {
+  for (const auto& [first_step, last_step] : missed_ranges) {
+    const double start = script_.get_steps()[first_step].time;
+    const double end = script_.get_steps()[last_step].time + CallScript::kStepSeconds;
+    fabric_.run_until(start);
+    fabric_.get_node(scenario_.failed_node).outage = outages_.emplace_back(get_time(start), get_time(end));
+    if (scenario_.loses_state) fabric_.replace_engine(scenario_.failed_node);
+    fabric_.run_until(end);
+    if (scenario_.loses_state) fabric_.replace_engine(scenario_.failed_node);
+  }
   fabric_.run_until(script_.get_next_step_time() + kTailSeconds);
   fabric_.finish_input();
   collect_records();
@@ -71,9 +74,14 @@ CoverageTable OutageRun::make_coverage() const {
     add_coverage_entry(table, entry);
   };
   for (const std::string_view node : kNodes) {
-    const bool has_failed = node == scenario_.failed_node;
-    add_entry(node, {get_time(0) - kDay, has_failed ? outage_.start : outage_.end}, 0);
-    add_entry(node, {outage_.end, get_time(0) + kDay}, has_failed && scenario_.loses_state ? outage_.end : 0);
+    Timestamp start = get_time(0) - kDay;
+    Timestamp state_start = 0;
+    for (const TimeRange& outage : node == scenario_.failed_node ? outages_ : std::vector<TimeRange>()) {
+      add_entry(node, {start, outage.start}, state_start);
+      start = outage.end;
+      if (scenario_.loses_state) state_start = outage.end;
+    }
+    add_entry(node, {start, get_time(0) + kDay}, state_start);
   }
   return table;
 }
@@ -94,6 +102,28 @@ std::map<std::string, size_t> OutageRun::count_packets_by_owner(const Records& r
   return counts;
 }
 
+// True if the proxy has an outage in the call `owner`, and no message before it has a transaction or dialog
+// in common with the next one, or if the proxy lost its state before it had to publish that identifier.
+bool OutageRun::can_be_split(const std::string& owner) const {
+  if (scenario_.failed_node != kProxy || scenario_.path.callee == kGateway) return false;
+  std::set<std::string> known_identifiers;
+  Timestamp previous_time = 0;
+  for (const CallScript::Step& step : script_.get_steps()) {
+    const Timestamp time = get_time(step.time);
+    const auto next_outage = std::ranges::upper_bound(outages_, time, {}, &TimeRange::end);
+    if (step.call != owner || (next_outage != outages_.end() && next_outage->contains(time))) continue;
+    const bool follows_outage =
+        next_outage != outages_.begin() && std::prev(next_outage)->end > previous_time;
+    if (previous_time != 0 && follows_outage &&
+        std::ranges::find_first_of(step.identifiers, known_identifiers) == step.identifiers.end())
+      return true;
+    previous_time = time;
+    if (!scenario_.loses_state || next_outage == outages_.end() || time + kSecond < next_outage->start)
+      known_identifiers.insert(step.identifiers.begin(), step.identifiers.end());
+  }
+  return false;
+}
+
 void OutageRun::check_calls() {
   const CoverageTable coverage = make_coverage();
   std::set<std::string> listed_owners;
@@ -104,7 +134,10 @@ void OutageRun::check_calls() {
     if (call_owners.size() > 1) violations_.insert("foreign");
     if (call_owners.size() != 1) continue;
     const std::string& owner = *call_owners.begin();
-    if (!listed_owners.insert(owner).second) violations_.insert("split");
+    if (!listed_owners.insert(owner).second) {
+      if (!can_be_split(owner)) violations_.insert("split");
+      has_split_call_ = true;
+    }
     const CallEnd end = find_call_end(call, coverage);
     if (script_.has_end(owner) && end.time > get_time(script_.get_next_step_time() + kTailSeconds))
       violations_.insert("unended");
@@ -138,7 +171,8 @@ void OutageRun::check_deletion() {
     remaining.push_back(&tombstone);
   }
   std::map<std::string, size_t> counts = count_packets_by_owner(remaining);
-  if (counts["first"] != 0) violations_.insert("revived");
+  // The part of a split call that starts after the deletion is a call of its own.
+  if (counts["first"] != 0 && !has_split_call_) violations_.insert("revived");
   if (counts["second"] != count_packets_by_owner(records_)["second"]) violations_.insert("erased");
 }
 

@@ -17,18 +17,23 @@ struct OutageScenario {
   ScriptPath path;
   std::string_view failed_node = kProxy;
   bool loses_state = false;
-  CallFlow late_flow = nullptr;  // Messages of the first call, 70 s after it.
+  CallFlow late_flow = nullptr;       // Messages of the first call, 70 s after it.
+  std::string second_callee = "200";  // The first call is to 200.
 };
 
-// Runs a scenario with one outage, and compares the calls that the index assembles with the owners of the
-// packets.
+// Runs a scenario with outages of one node, and compares the calls that the index assembles with the owners
+// of the packets.
 class OutageRun {
  public:
   explicit OutageRun(const OutageScenario& scenario);
 
   const CallScript& get_script() const { return script_; }
   // The failed node misses the steps from `first_step` to `last_step`. Returns the names of the violations.
-  std::set<std::string> find_violations(size_t first_step, size_t last_step);
+  std::set<std::string> find_violations(size_t first_step, size_t last_step) {
+    return find_violations({{first_step, last_step}});
+  }
+  // `missed_ranges` has first and last steps, in order and with a captured step between any two.
+  std::set<std::string> find_violations(const std::vector<std::pair<size_t, size_t>>& missed_ranges);
 
  private:
   using PacketKey = std::pair<std::string, Timestamp>;  // The node and the time.
@@ -38,6 +43,7 @@ class OutageRun {
   CoverageTable make_coverage() const;
   std::set<PacketKey> list_packets(const callcap::Call& call) const;
   std::map<std::string, size_t> count_packets_by_owner(const Records& records) const;
+  bool can_be_split(const std::string& owner) const;
   void check_calls();
   // Deletes the first call as it is known at its last message.
   void check_deletion();
@@ -46,7 +52,8 @@ class OutageRun {
   Fabric fabric_;
   CallScript script_;
   Timestamp deletion_time_ = 0;
-  TimeRange outage_;
+  std::vector<TimeRange> outages_;
+  bool has_split_call_ = false;
   Records records_;
   std::map<const pb::Record*, std::vector<PacketKey>> fragment_packets_;
   std::map<PacketKey, std::string> owners_;

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "index/row.h"
 #include "index/rpc_methods.h"
 #include "index/tombstones.h"
@@ -173,20 +171,7 @@ TEST_F(DeletionTest, AnswerLongAfterTheByeOfADeletedCallIsAnotherCall) {
   EXPECT_EQ(find_calls("call").value().size(), 1);
 }
 
-// README.md describes this known issue. The records are those of release 0.3.0, which have no tags.
-TEST_F(DeletionTest, KnownIssueCallWithAMissedInviteIsErasedWithACallWithoutABye) {
-  const TestLeg first = make_leg("no BYE");
-  publish_records({first.make_state("proxy", first.start + kSecond)});
-  delete_call(find_call(first.call_id));
-  const TestLeg next = make_leg(first.call_id);
-  pb::Record state = next.make_state("proxy", 0, next.start + kSecond);
-  state.mutable_leg_state()->set_is_start_missed(true);
-  state.mutable_leg_state()->set_signaling_loss_end(next.start - kSecond);
-  publish_records({state});
-  const size_t call_count = find_calls(next.call_id).value().size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call_count, 1), "call_count");
-}
-
+// The records are those of release 0.4.0.
 class MissedInviteDeletionTest : public DeletionTest {
  protected:
   static constexpr uint32_t kTagHash = 1;
@@ -239,12 +224,6 @@ TEST_F(MissedInviteDeletionTest, LateAckOrAnswerIsNoCallUnlessTheSetupContinues)
     message.set_is_continued(true);
     EXPECT_EQ(count_calls_after_missed_start(true, kTagHash, message), 1);
   }
-}
-
-// README.md describes this known issue.
-TEST_F(MissedInviteDeletionTest, KnownIssueCallThatRepeatsBothTagsIsErasedWithThePreviousCall) {
-  const size_t call_count = count_calls_after_missed_start(true, kTagHash, {});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call_count, 1), "call_count");
 }
 
 TEST(DialogHistoryTest, ByeWithTheSequenceNumberOfAnotherForkIsNoOtherCall) {

@@ -1,4 +1,4 @@
-"""Known issues of a B2BUA that keeps the Call-ID and From tag. With a Call-ID per leg, the calls pass."""
+"""A B2BUA behind proxies, which keeps the Call-ID and From tag or has a Call-ID per leg."""
 
 import pytest
 from labelled_capture import CALLEE, CALLER, RELAY, SERVER, Dialog, LabelledCapture
@@ -6,11 +6,6 @@ from labelled_capture import CALLEE, CALLER, RELAY, SERVER, Dialog, LabelledCapt
 PROXY = RELAY
 OTHER_CALLEE = "198.19.0.4"
 ACCESS_PATH = (CALLER, 4000), (SERVER, 20000)
-
-
-def parametrize_call_ids(bug_name):
-    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{bug_name}.md")
-    return pytest.mark.parametrize("keeps_call_id", [False, pytest.param(True, marks=mark)])
 
 
 def establish_leg(capture, hosts, call_id, start, answer_time, offer, answer, to_tag=""):
@@ -53,16 +48,25 @@ def test_announcement_after_a_bye_has_no_finding(tmp_path, callee_hosts, is_call
     capture.assert_dumps(tmp_path)
 
 
-@parametrize_call_ids("next-callee-through-same-proxy")
-def test_next_callee_through_the_callers_proxy_has_one_dump(tmp_path, keeps_call_id):
+@pytest.mark.parametrize("keeps_call_id", [False, True])
+@pytest.mark.parametrize("pause", [0, 60])
+@pytest.mark.parametrize("is_caller_answered", [True, False])
+def test_next_callee_through_the_callers_proxy_has_one_dump(tmp_path, keeps_call_id, pause,
+                                                            is_caller_answered):
     capture = LabelledCapture()
-    incoming = establish_leg(capture, [CALLER, PROXY, SERVER], "root", 0, 0.52, *ACCESS_PATH)
-    for call_id, callee, start, port in ("first", CALLEE, 0.03, 20002), ("second", OTHER_CALLEE, 4.4, 20004):
+    second_start = 4.4 + pause
+    answer_time = 0.52 if is_caller_answered else second_start + 0.49
+    incoming = establish_leg(capture, [CALLER, PROXY, SERVER], "root", 0, answer_time, *ACCESS_PATH)
+    if not is_caller_answered:
+        for index, hop in enumerate(incoming):
+            hop.send_message(0.52 - index / 500, "INVITE", 183, ACCESS_PATH[1])
+    for call_id, callee, start, port in (("first", CALLEE, 0.03, 20002),
+                                         ("second", OTHER_CALLEE, second_start, 20004)):
         core_path = (SERVER, port), (callee, 6000)
-        to_tag = incoming[0].to_tag if callee == CALLEE else ""
+        to_tag = incoming[0].to_tag if callee == CALLEE and is_caller_answered else ""
         outgoing = establish_leg(capture, [SERVER, PROXY, callee], "root" if keeps_call_id else call_id,
                                  start, start + 0.47, *core_path, to_tag)
         capture.send_audio("call", start + 0.6, start + 4, *ACCESS_PATH, *core_path)
         end_leg(outgoing, start + 4.01, is_from_callee=callee == CALLEE)
-    end_leg(incoming, 8.4)
+    end_leg(incoming, second_start + 4)
     capture.assert_dumps(tmp_path)
