@@ -291,7 +291,7 @@ Instance read_instance(const pb::Record& record, bool is_reversed) {
 
 Instance read_instance(const DialogHistory& history) {
   return {.is_deleted = true,
-.answer_time = history.answer_time,
+          .answer_time = history.answer_time,
           .end = history.end,
           .last_time = std::max(history.last_time, history.end),
           .tag_hashes = {history.tag_hashes.begin(), history.tag_hashes.end()},

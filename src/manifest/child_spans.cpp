@@ -15,8 +15,10 @@ ChildSpans find_child_spans(std::span<const pb::Record* const> records) {
   for (const pb::Record* link : records) {
     if (!link->has_link() || link->link().relation() != pb::LinkRecord::PARENT) continue;
     for (const pb::Record* state : std::ranges::equal_range(records, get_leg(link), {}, get_leg)) {
-      if (state->leg_state().is_instance() && std::abs(state->leg_state().start() - link->time()) < kForkWindow)
-        spans.emplace(from_proto(link->link().other()), TimeRange{link->time(), read_instance(*state).last_time});
+      if (state->leg_state().is_instance() &&
+          std::abs(state->leg_state().start() - link->time()) < kForkWindow)
+        spans.emplace(from_proto(link->link().other()),
+                      TimeRange{link->time(), read_instance(*state).last_time});
     }
   }
   return spans;

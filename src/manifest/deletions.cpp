@@ -215,17 +215,20 @@ bool Deletions::may_continue_deleted_call(const CallLeg& leg, const LegId& id) c
   const DialogHistory& history = tombstone->history;
   if (leg.states.empty()) {
     return (history.answer_time == 0 || history.end == 0) &&
-           std::ranges::any_of(leg.records, [](const pb::Record* record) { return record->expectation().is_instance(); });
+           std::ranges::any_of(leg.records,
+                               [](const pb::Record* record) { return record->expectation().is_instance(); });
   }
   const pb::Record& first = *leg.states.front();
-  return first.leg_state().is_instance() && compare_with_deleted_call(history, first, id != leg.id) == Reuse::kUndecided;
+  return first.leg_state().is_instance() &&
+         compare_with_deleted_call(history, first, id != leg.id) == Reuse::kUndecided;
 }
 
 void Deletions::mark_call(Call& call) const {
   if (tombstones_.empty()) return;
   for (CallLeg& leg : call.legs) {
     leg.may_continue_deleted_call =
-        may_continue_deleted_call(leg, leg.id) || std::ranges::any_of(leg.records, [&](const pb::Record* record) {
+        may_continue_deleted_call(leg, leg.id) ||
+        std::ranges::any_of(leg.records, [&](const pb::Record* record) {
           return record->link().evidence() == kReversedTagsEvidence &&
                  may_continue_deleted_call(leg, from_proto(record->link().other()));
         });

@@ -382,7 +382,8 @@ DialogHistory CallLeg::find_history(Timestamp time) const {
   return history;
 }
 
-void split_legs(RecordSpan records, const ReversedStarts& reversed_starts, const ChildSpans& child_spans, std::vector<CallLeg>& legs) {
+void split_legs(RecordSpan records, const ReversedStarts& reversed_starts, const ChildSpans& child_spans,
+                std::vector<CallLeg>& legs) {
   const size_t first_index = legs.size();
   const LegId id = from_proto(records.front()->leg());
   legs.push_back({.id = id, .start = records.front()->time()});
@@ -399,7 +400,8 @@ void split_legs(RecordSpan records, const ReversedStarts& reversed_starts, const
                       ? decide_reuse(instances, list_first_instances(later_starts))
                       : decide_for_earlier_release(legs.back(), reversed_states, later_starts);
     if (!state.is_start_missed() && is_reuse_after_refusal(refusals, later_starts)) reuse = Reuse::kOtherCall;
-    if (reuse == Reuse::kUndecided && state.is_start_missed() && has_child_until(legs.back(), child_spans, start->time))
+    if (reuse == Reuse::kUndecided && state.is_start_missed() &&
+        has_child_until(legs.back(), child_spans, start->time))
       reuse = Reuse::kSameCall;
     if (reuse != Reuse::kSameCall && !is_in_shed_overlap(legs.back(), *start, records)) {
       const Timestamp boundary = find_scope_end(legs.back(), *start);

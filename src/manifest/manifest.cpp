@@ -239,7 +239,9 @@ void add_related_calls(const Call& call, pb::Manifest& manifest) {
       related.set_other_call_id(format_manifest_id({record->time(), from_proto(related.other())}));
   }
   for (const CallLeg& leg : call.legs) {
-    if ((!leg.undecided_start && !leg.has_undecided_successor && !leg.may_continue_deleted_call) || call.has_other_use(leg)) continue;
+    if ((!leg.undecided_start && !leg.has_undecided_successor && !leg.may_continue_deleted_call) ||
+        call.has_other_use(leg))
+      continue;
     pb::LinkRecord& related = *manifest.add_related_calls();
     related.set_relation(pb::LinkRecord::RELATED);
     *related.mutable_other() = to_proto(leg.id);
