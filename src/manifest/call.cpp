@@ -236,6 +236,20 @@ bool is_related_link(const pb::Record* record) {
   return record->link().relation() == pb::LinkRecord::RELATED;
 }
 
+// A node can know the undecided part of a call only by its callee's tag. `legs` are in order of id.
+void mark_undecided_aliases(std::vector<CallLeg>& legs) {
+  for (const CallLeg& leg : legs) {
+    if (!leg.undecided_start || !leg.states.empty()) continue;
+    for (const pb::Record* link : leg.records) {
+      if (link->link().evidence() != kReversedTagsEvidence) continue;
+      for (CallLeg& alias :
+           std::ranges::equal_range(legs, from_proto(link->link().other()), {}, &CallLeg::id)) {
+        if (alias.start == link->time()) alias.undecided_start = leg.undecided_start;
+      }
+    }
+  }
+}
+
 ShardMask find_unreported_leg_shards(const Call& call) {
   std::set<LegId> reported_legs;
   for (const CallLeg& leg : call.legs) {
@@ -405,6 +419,7 @@ std::vector<Call> assemble_calls(std::vector<const pb::Record*> records, Timesta
     }
     first = last;
   }
+  mark_undecided_aliases(legs);
   std::erase_if(legs, [](const CallLeg& leg) { return std::ranges::all_of(leg.records, is_related_link); });
   for (CallLeg& leg : legs) deletions.limit_scope(leg);
   std::vector<Call> calls = LegForest(std::move(legs)).take_calls();

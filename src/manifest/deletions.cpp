@@ -19,6 +19,21 @@ Reuse compare_with_deleted_call(const DialogHistory& history, const pb::Record& 
   return decide_reuse(collect_reuse_evidence({&deleted, 1}, read_instance(record, is_reversed)));
 }
 
+// True if a node that missed nothing has joined a transaction of the LegRecord `record` to the deleted call.
+bool is_joined_by_other_node(const DialogHistory& history, const pb::Record& record, const LegId& leg,
+                             std::span<const pb::Record* const> records) {
+  if (!record.leg_state().is_instance() || !record.leg_state().is_start_missed()) return false;
+  const Instance instance = read_instance(record);
+  return std::ranges::any_of(records, [&](const pb::Record* other) {
+    const pb::LegRecord& state = other->leg_state();
+    return state.is_instance() && state.is_start_missed() && other->node() != record.node() &&
+           other->leg().call_id_hash() == leg.call_id_hash &&
+           std::abs(state.start() - instance.start) <= kForkWindow &&
+           have_common_transaction(instance, read_instance(*other)) &&
+           compare_with_deleted_call(history, *other, from_proto(other->leg()) != leg) == Reuse::kSameCall;
+  });
+}
+
 // True if the LegRecord `record`, whose start was missed, is not known to be of the deleted call.
 bool is_of_other_call(const DialogHistory& history, const pb::Record& record, bool is_reversed) {
   if (!record.leg_state().is_instance()) return is_other_call(history, record.leg_state(), record.node());
@@ -164,7 +179,8 @@ Deletions::Deletions(std::span<const pb::Record* const> records) {
       TimeRange& range = entry->second.hidden_range;
       const Timestamp previous_end = entry->second.erased_until;
       const bool is_reversed = from_proto(record->leg()) != leg;
-      if (start >= range.start && starts_call(*record, is_reversed, previous_end, entry->second.history))
+      if (start >= range.start && starts_call(*record, is_reversed, previous_end, entry->second.history) &&
+          !is_joined_by_other_node(entry->second.history, *record, leg, records))
         range.end = std::min(range.end, find_first_record_time(*record, previous_end) - kScopeMargin);
     }
   };
