@@ -67,8 +67,9 @@ void send_late_reinvite(CallScript& script) {
   script.send_ack(invite, /*is_answered=*/false);
 }
 
+template <CallScript::Party kRequester>
 void send_accepted_late_reinvite(CallScript& script) {
-  const CallScript::Transaction invite = script.send_request("INVITE");
+  const CallScript::Transaction invite = script.send_request("INVITE", kRequester);
   script.send_response(invite, 200);
   script.send_ack(invite);
 }
@@ -87,14 +88,16 @@ size_t find_step(const Steps& steps, std::string_view prefix) {
 // Checks each range of steps for which `is_selected` returns true, with and without the loss of the node's
 // state.
 void check_outages(OutageScenario scenario,
-                   const std::function<bool(const Steps&, size_t, size_t)>& is_selected) {
+                   const std::function<bool(const Steps&, size_t, size_t)>& is_selected,
+                   const std::set<std::string>& allowed_violations = {}) {
   const Steps steps = OutageRun(scenario).get_script().get_steps();
   for (size_t first = 0; first < steps.size(); ++first) {
     for (size_t last = first; last < steps.size(); ++last) {
       if (!is_selected(steps, first, last)) continue;
       for (const bool loses_state : {false, true}) {
         scenario.loses_state = loses_state;
-        EXPECT_THAT(OutageRun(scenario).find_violations(first, last), IsEmpty())
+        EXPECT_THAT(OutageRun(scenario).find_violations(first, last),
+                    ::testing::IsSubsetOf(allowed_violations))
             << "missed steps " << first << " to " << last << ", " << steps[first].name << " to "
             << steps[last].name << ", loses_state " << loses_state;
       }
@@ -142,10 +145,24 @@ TEST(MissedSignalingTest, OutageOfTheGateway) {
   check_all_outages({send_call_without_bye, send_call, 5, kWithAllNodes, kGateway});
 }
 
+bool precedes_late_message(const Steps& steps, size_t first, size_t last) {
+  return first > find_step(steps, "first:BYE") && last < find_step(steps, "late");
+}
+
+// The messages equal those of a call that repeats both tags, and whose setup the outage hides.
+TEST(MissedSignalingTest, AcceptedLateReinviteIsAtMostARelatedCall) {
+  for (const CallFlow flow : {send_accepted_late_reinvite<kCaller>, send_accepted_late_reinvite<kCallee>}) {
+    for (const ScriptPath& path : {ScriptPath{}, kWithRelayControl, kWithAllNodes}) {
+      for (const double pause_seconds : {5, 50})
+        check_outages({send_call, send_call, pause_seconds, path, kProxy, false, flow}, precedes_late_message,
+                      {"split"});
+    }
+  }
+}
+
+TEST(MissedSignalingTest, QuickRedialAfterACallWithABye) { check_all_outages({send_call, send_call, 5}); }
+
 TEST(MissedSignalingTest, LateMessageStaysInItsCall) {
-  const auto precedes_late_message = [](const Steps& steps, size_t first, size_t last) {
-    return first > find_step(steps, "first:BYE") && last < find_step(steps, "late");
-  };
   for (const CallFlow flow :
        {repeat_ack, repeat_answer, send_late_reinvite<kCaller>, send_late_reinvite<kCallee>}) {
     for (const ScriptPath& path : {ScriptPath{}, kWithRelayControl, kWithAllNodes}) {
@@ -205,7 +222,8 @@ TEST(MissedSignalingTest, OutageOfTheGatewayInALateReinvite) {
 }
 
 TEST(MissedSignalingTest, AcceptedLateReinviteMixesNoCallsOnARelay) {
-  OutageRun run({send_call, send_call, 50, kWithAllNodes, kGateway, false, send_accepted_late_reinvite});
+  OutageRun run(
+      {send_call, send_call, 50, kWithAllNodes, kGateway, false, send_accepted_late_reinvite<kCaller>});
   const Steps steps = run.get_script().get_steps();
   EXPECT_THAT(run.find_violations(find_step(steps, "late:INVITE/200"), find_step(steps, "second")),
               IsEmpty());

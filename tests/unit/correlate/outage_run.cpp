@@ -126,7 +126,7 @@ bool OutageRun::can_be_split(const std::string& owner) const {
 
 void OutageRun::check_calls() {
   const CoverageTable coverage = make_coverage();
-  std::set<std::string> listed_owners;
+  std::map<std::string, std::vector<bool>> parts;  // By owner: whether each lists a related call.
   for (const callcap::Call& call : assemble_calls(records_)) {
     const std::set<PacketKey> packets = list_packets(call);
     std::set<std::string> call_owners;
@@ -134,10 +134,11 @@ void OutageRun::check_calls() {
     if (call_owners.size() > 1) violations_.insert("foreign");
     if (call_owners.size() != 1) continue;
     const std::string& owner = *call_owners.begin();
-    if (!listed_owners.insert(owner).second) {
-      if (!can_be_split(owner)) violations_.insert("split");
-      has_split_call_ = true;
-    }
+    parts[owner].push_back(std::ranges::any_of(
+        call.legs, [](const CallLeg& leg) { return leg.undecided_start || leg.has_undecided_successor; }));
+    if (parts[owner].size() > 1 && !can_be_split(owner)) violations_.insert("split");
+    if (parts[owner].size() > 1 && std::ranges::count(parts[owner], false) != 0)
+      violations_.insert("unrelated");
     const CallEnd end = find_call_end(call, coverage);
     if (script_.has_end(owner) && end.time > get_time(script_.get_next_step_time() + kTailSeconds))
       violations_.insert("unended");
@@ -155,13 +156,15 @@ void OutageRun::check_calls() {
 void OutageRun::check_deletion() {
   Records known = records_;
   std::erase_if(known, [&](const pb::Record* record) { return record->time() >= deletion_time_; });
-  const std::vector<callcap::Call> calls = assemble_calls(known);
-  if (calls.size() != 1) return;
-  std::vector<LegScope> legs;
-  for (const CallLeg& leg : calls[0].legs)
-    legs.push_back({leg.id, leg.scope, leg.start, leg.parent, leg.is_start_missed(), leg.find_history()});
-  const std::vector<pb::Record> tombstones =
-      make_tombstones(legs, calls[0].find_record_range().start, find_deletion_end(calls[0]));
+  std::vector<pb::Record> tombstones;
+  for (const callcap::Call& call : assemble_calls(known)) {
+    std::vector<LegScope> legs;
+    for (const CallLeg& leg : call.legs)
+      legs.push_back({leg.id, leg.scope, leg.start, leg.parent, leg.is_start_missed(), leg.find_history()});
+    std::ranges::move(make_tombstones(legs, call.find_record_range().start, find_deletion_end(call)),
+                      std::back_inserter(tombstones));
+  }
+  if (tombstones.empty()) return;
   Records remaining = records_;
   for (const pb::Record& tombstone : tombstones) {
     std::erase_if(remaining, [&](const pb::Record* record) {
@@ -171,8 +174,7 @@ void OutageRun::check_deletion() {
     remaining.push_back(&tombstone);
   }
   std::map<std::string, size_t> counts = count_packets_by_owner(remaining);
-  // The part of a split call that starts after the deletion is a call of its own.
-  if (counts["first"] != 0 && !has_split_call_) violations_.insert("revived");
+  if (counts["first"] != 0) violations_.insert("revived");
   if (counts["second"] != count_packets_by_owner(records_)["second"]) violations_.insert("erased");
 }
 

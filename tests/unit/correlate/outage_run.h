@@ -45,7 +45,7 @@ class OutageRun {
   std::map<std::string, size_t> count_packets_by_owner(const Records& records) const;
   bool can_be_split(const std::string& owner) const;
   void check_calls();
-  // Deletes the first call as it is known at its last message.
+  // Deletes each part of the first call as it is known at its last message.
   void check_deletion();
 
   OutageScenario scenario_;
@@ -53,7 +53,6 @@ class OutageRun {
   CallScript script_;
   Timestamp deletion_time_ = 0;
   std::vector<TimeRange> outages_;
-  bool has_split_call_ = false;
   Records records_;
   std::map<const pb::Record*, std::vector<PacketKey>> fragment_packets_;
   std::map<PacketKey, std::string> owners_;

@@ -86,6 +86,15 @@ TEST_F(InstanceDeletionTest, RequestWithBothTagsOfAnEndedCallSurvivesOnlyIfItIsA
   }
 }
 
+TEST_F(InstanceDeletionTest, CallThatRepeatsBothTagsSurvivesACallOfAnEarlierRelease) {
+  const TestLeg first = make_leg("call");
+  pb::Record record = make_instance(
+      first.make_state("proxy", first.start + kSecond, first.start + 2 * kSecond), kTagHash, kInviteKey);
+  record.mutable_leg_state()->clear_is_instance();
+  publish_and_delete(record, "call");
+  EXPECT_EQ(count_calls_after(make_missed_start("call", kTagHash, kOtherKey), "call"), 1);
+}
+
 TEST_F(InstanceDeletionTest, RepeatedAnswerAndItsAckStayDeleted) {
   delete_ended_call("call");
   pb::Record record = make_missed_start("call", kTagHash, kInviteKey);
