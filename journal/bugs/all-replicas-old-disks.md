@@ -13,8 +13,7 @@ because the replica's new marks would hide that.
 
 **Cost.** When two index nodes restart together, one request to each node, and 1 s if one is down.
 
-**Open.** Deletions and revocations since the copies are undone, with the warning. No remaining disk says which they were: two executions that delete different calls
-leave the same disks and marks. Copies on the store nodes were rejected, because a store node could then delete any call.
+**Deletions** and revocations since the copies come back from the [deletion log](../deletion-log.md).
 
-While all witnesses are down, earlier disks look like a power failure at the time of the copies, after which the index must answer. The pending question is only in memory,
-so a further restart of the index nodes in that time drops it. The two `KnownIssue` tests of `LostShardTest` expect these failures.
+**A second restart.** While all witnesses are down, earlier disks look like a power failure at the time of the copies, after which the index must answer. Its new marks then hide
+the rollback, so a replica saves each unanswered check, and a witness saves its last mark from before an absence. `LostShardTest.OldDisksAreReportedAfterASecondRestartWithoutWitnesses` tests the former.

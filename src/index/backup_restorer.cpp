@@ -4,6 +4,7 @@
 
 #include "cluster/shared_settings.h"
 #include "index/backup.h"
+#include "index/deletion_witness.h"
 #include "index/row_losses.h"
 #include "index/ticks.h"
 #include "manifest/call.h"
@@ -99,6 +100,7 @@ Task<Status> BackupRestorer::restore_file(std::string path) {
     }
     co_await write_rows({part.rows().begin(), part.rows().end()});
   }
+  CO_RETURN_IF_ERROR(co_await rewrite_keep_records());
   std::vector<pb::Row> restorations;
   for (size_t shard = 0; shard < kShardCount; ++shard) {
     Timestamp backup_time = part.complete_times(shard);
@@ -114,6 +116,23 @@ Task<Status> BackupRestorer::restore_file(std::string path) {
   co_await write_rows(std::move(restorations));
   spdlog::info("restored {}", path);
   co_return co_await run_job([&] { return context_.disk.remove_file(path); });
+}
+
+// The sealers then copy the restored blocks of the calls that were kept after the backup.
+Task<Status> BackupRestorer::rewrite_keep_records() {
+  pb::ReadDeletionLogRequest request;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const pb::DeletionLogPage page,
+                        co_await read_deletion_log(context_, context_.name, request));
+    std::vector<pb::Row> rows;
+    for (const pb::DeletionLogEntry& entry : page.entries()) {
+      if (get_table(entry.key()) == Table::kLegs && contains_fact(entry.values(), {pb::Record::kKeep}))
+        rows.push_back(make_row(entry.key(), entry.values()));
+    }
+    co_await write_rows(std::move(rows));
+    if (!page.has_more()) co_return absl::OkStatus();
+    *request.mutable_cursor() = page.cursor();
+  }
 }
 
 Task<> BackupRestorer::write_rows(std::vector<pb::Row> rows) {

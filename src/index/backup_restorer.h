@@ -18,6 +18,7 @@ class BackupRestorer {
  private:
   Task<Status> restore_files();
   Task<Status> restore_file(std::string path);
+  Task<Status> rewrite_keep_records();
   // Retries until a quorum has `rows`.
   Task<> write_rows(std::vector<pb::Row> rows);
 

@@ -58,8 +58,6 @@ class KeyValueStore {
   // Returns null if there is none.
   virtual StatusOr<std::unique_ptr<SalvageReader>> open_quarantined_data() = 0;
   virtual Status remove_quarantined_data() = 0;
-  // Keeps the quarantined data, whose losses are recorded. See SalvageReader::get_recorded_ranges.
-  virtual Status finish_salvage() { return absl::OkStatus(); }
 };
 
 // Reads what is intact of a corrupt store, in key order. That can include overwritten and deleted values.
@@ -71,8 +69,6 @@ class SalvageReader {
   virtual Status read_entries(const KeyValueStore::Visitor& visitor) = 0;
   // The ranges, including their ends, in which entries have been unreadable.
   virtual std::vector<KeyRange> get_damaged_ranges() const = 0;
-  // The same for the data that was quarantined before the last KeyValueStore::finish_salvage.
-  virtual std::vector<KeyRange> get_recorded_ranges() const { return {}; }
 };
 
 // Creates `directory` if it is missing. If the store is too corrupt to open, its methods return DataLoss.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "index/deletion_witness.h"
 #include "index/row_losses.h"
 #include "index/rpc_methods.h"
 #include "index/search_table.h"
@@ -231,6 +232,10 @@ Task<ShardFailures> QuorumClient::write_rows(std::vector<pb::Row> rows, ShardMas
         {failed_shards,
          absl::UnavailableError("two index replicas have the write, but no third node answers")});
   }
+  std::erase_if(rows,
+                [&](const pb::Row& row) { return get_row_shards(row.key()) & answers.failures.shards; });
+  if (const Status status = co_await log_written_rows(context_, rows, answers.answering_nodes); !status.ok())
+    answers.failures.add_failures({shards, status});
   co_return answers.failures;
 }
 

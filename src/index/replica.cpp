@@ -70,6 +70,7 @@ Task<> Replica::open_replica() {
   });
   progress_ = std::move(progress);
   progress_.set_cluster_id(get_cluster_id(context_.hash_key));
+  has_had_calls_ = progress_.saved_retention_horizon() != 0;
   write_mark_ = rows_.get_replayed_write_mark();
   matches_resident_mark_ = resident_mark_ && *resident_mark_ != 0 && *resident_mark_ <= write_mark_;
   unverified_mark_ = std::max(write_mark_ + 1, context_.clock.get_time());
@@ -277,7 +278,8 @@ Timestamp Replica::get_retention_horizon() const {
 }
 
 void Replica::advance_retention_horizon(Timestamp horizon) {
-  if (!can_expire_calls(context_)) return;
+  if (!can_expire_calls(context_) || (horizon == 0 && !has_had_calls_)) return;
+  has_had_calls_ = true;
   progress_.set_saved_retention_horizon(
       std::max(get_retention_horizon(), horizon <= context_.clock.get_time() ? horizon : 0));
 }
@@ -392,12 +394,16 @@ Task<Status> Replica::run_maintenance_step() {
     const bool has_purged_all_ranges = erased_ranges_.empty();
     const bool is_expiry_enabled = can_expire_calls(context_);
     uint64_t disk_size = 0;
+    bool has_had_calls = has_had_calls_;
     CO_ASSIGN_OR_RETURN(
         has_more, co_await run_in_worker(context_.loop, WorkerPool::kIndex, [&]() -> StatusOr<bool> {
           disk_size = store_.get_disk_size();
           rows_.set_retention(get_effective_retention(context_));
           rows_.set_expiry_enabled(is_expiry_enabled);
           RETURN_IF_ERROR(rows_.save_progress(progress));
+          if (!has_had_calls) {
+            ASSIGN_OR_RETURN(has_had_calls, rows_.has_calls());
+          }
           if (has_purged_all_ranges) RETURN_IF_ERROR(rows_.confirm_purges());
           if (removed_shards != 0) RETURN_IF_ERROR(rows_.remove_shards(removed_shards));
 
@@ -412,16 +418,14 @@ Task<Status> Replica::run_maintenance_step() {
             // Kept calls, tokens and audit entries outlast the retention.
             if (times.is_empty()) lossless_shards |= shard_bit;
           }
-          if (has_caught_up) {
-            RETURN_IF_ERROR(lost_times.get_intersection(retained_times).is_empty()
-                                ? store_.remove_quarantined_data()
-                                : store_.finish_salvage());
-          }
+          // The new tables have every readable row, and no deletion reaches the quarantined ones.
+          if (has_caught_up) RETURN_IF_ERROR(store_.remove_quarantined_data());
           if (has_stored_copied_rows)
             RETURN_IF_ERROR(rows_.remove_expired_coverage(context_.clock.get_time()));
           return rows_.remove_expired_data(context_.clock.get_time());
         }));
     disk_size_ = disk_size;
+    has_had_calls_ = has_had_calls;
     if (!has_more) {
       lost_times_ = lost_times.get_intersection(retained_times);
       lossless_shards_ = lossless_shards;

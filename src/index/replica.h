@@ -42,7 +42,8 @@ class Replica {
   void set_lost_nodes(std::vector<std::string> nodes) { lost_nodes_ = std::move(nodes); }
   void set_recoveries(std::vector<pb::RepairCursor> recoveries) { recoveries_ = std::move(recoveries); }
   // Moves RepairProgress.saved_retention_horizon to the later of `horizon` and the node's own. Has no
-  // effect while another node may have a longer retention.
+  // effect while another node may have a longer retention, or if `horizon` is 0 and the replica never had a
+  // call: nodes that start on an empty etcd do not know the retention of those that have the calls.
   void advance_retention_horizon(Timestamp horizon);
   // Returns the state with the fields that only other index nodes need.
   pb::ReplicaState make_peer_state(uint64_t request_epoch);
@@ -87,6 +88,7 @@ class Replica {
   KeyValueStore& store_;
   Timestamp* resident_mark_;
   bool matches_resident_mark_ = false;
+  bool has_had_calls_ = false;  // This replica, or the two whose retention horizon it has adopted.
   RowStore rows_;
   ShardLayoutCache layouts_;
   pb::RepairProgress progress_;

@@ -30,6 +30,9 @@ constexpr Duration kDecommissionedNodeTimeout = 30 * kSecond;
 Task<> Replication::follow_peers() {
   verification_.emplace(context_, replica_.get_write_mark(), replica_.get_unverified_mark());
   context_.loop.spawn_task(verify_disk());
+  context_.loop.spawn_task(deletion_replay_.collect_entries());
+  context_.loop.spawn_task(replay_deletion_log());
+  context_.loop.spawn_task(resume_rollback_checks(context_, replica_));
   while (true) {
     const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
     for (const pb::NodeInfo& node : view->get_nodes()) {
@@ -189,6 +192,18 @@ Task<> Replication::verify_disk() {
   }
 }
 
+Task<> Replication::replay_deletion_log() {
+  while (true) {
+    const ShardMask previous_shards = deletion_replay_.get_replayed_shards();
+    const Status status = co_await deletion_replay_.apply_entries(compared_shards_);
+    const ShardMask shards = deletion_replay_.get_replayed_shards();
+    if (shards != previous_shards) update_shard_states();
+    co_await (status.ok() && (compared_shards_ & ~shards) && !replica_.is_salvaging()
+                  ? sleep_for(context_.loop, kOwnWitnessRetryDelay)
+                  : sleep_until_poll());
+  }
+}
+
 // Every acknowledged write is on two replicas. So a replica may count once it has copied from all the others,
 // or if it still has every write that it acknowledged.
 bool Replication::has_caught_up(size_t shard, const pb::ShardReplicas& replicas) const {
@@ -240,6 +255,12 @@ std::vector<ReplicaDisk> Replication::list_disks(size_t shard) const {
   return disks;
 }
 
+// Two peers that count have every entry, because they have replayed the log or copied from such peers.
+bool Replication::needs_deletion_replay(size_t shard) const {
+  return !(deletion_replay_.get_replayed_shards() & get_shard_bit(shard)) &&
+         std::ranges::count(list_disks(shard), true, &ReplicaDisk::is_authoritative) < 2;
+}
+
 // Beside a peer that may return, this replica counts only with proof that its own disk is the latest.
 bool Replication::needs_rollback_check(size_t shard) const {
   const std::vector<ReplicaDisk> disks = list_disks(shard);
@@ -259,6 +280,8 @@ Task<> Replication::check_rollbacks() {
   }
   auto check = std::make_unique<RollbackCheck>(context_, replica_, std::move(disks));
   if (!(co_await check->run_round()).ok()) co_return;
+  // A disk that refuses this takes no rows either, so its write mark stays below those of the witnesses.
+  (co_await check->update_file()).IgnoreError();
   context_.loop.spawn_task(complete_rollback_check(context_.loop, std::move(check)));
   checked_shards_ |= shards;
   update_shard_states();
@@ -376,11 +399,14 @@ void Replication::update_shard_states() {
   const std::map<size_t, Timestamp> detection_times = std::exchange(loss_detection_times_, {});
   unchecked_shards_ = 0;
   checked_shards_ &= replica_.get_assigned_shards() & ~replica_.get_current_shards();
+  compared_shards_ &= replica_.is_salvaging() ? 0 : replica_.get_assigned_shards();
   if (layout->map.epoch() == 0 || replica_.is_salvaging()) return;
   for (size_t shard = 0; shard < kShardCount; ++shard) {
     const ShardMask pending =
         get_shard_bit(shard) & replica_.get_assigned_shards() & ~replica_.get_current_shards();
     if (pending == 0 || !has_caught_up(shard, layout->map.shards(shard))) continue;
+    compared_shards_ |= pending;
+    if (needs_deletion_replay(shard)) continue;
     if (needs_rollback_check(shard)) {
       unchecked_shards_ |= pending;
     } else if (find_losses(shard).empty()) {

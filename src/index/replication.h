@@ -1,5 +1,6 @@
 #pragma once
 
+#include "index/deletion_replay.h"
 #include "index/peer_repair.h"
 #include "index/rollback_check.h"
 #include "index/shard_planner.h"
@@ -11,7 +12,8 @@ namespace callcap {
 // shards. Used on the event loop only.
 class Replication {
  public:
-  Replication(NodeContext& context, Replica& replica) : context_(context), replica_(replica) {}
+  Replication(NodeContext& context, Replica& replica)
+      : context_(context), replica_(replica), deletion_replay_(context, replica) {}
 
   // Requires an open replica. Never returns.
   Task<> follow_peers();
@@ -38,9 +40,11 @@ class Replication {
   void update_move_state();
   void update_recoveries();
   Task<> verify_disk();
+  Task<> replay_deletion_log();
   bool has_caught_up(size_t shard, const pb::ShardReplicas& replicas) const;
-  // These three require has_caught_up.
+  // These four require has_caught_up.
   std::vector<ReplicaDisk> list_disks(size_t shard) const;
+  bool needs_deletion_replay(size_t shard) const;
   bool needs_rollback_check(size_t shard) const;
   // Returns the loss rows that a shard needs before it counts.
   std::vector<pb::Row> find_losses(size_t shard) const;
@@ -58,6 +62,7 @@ class Replication {
 
   NodeContext& context_;
   Replica& replica_;
+  DeletionReplay deletion_replay_;
   std::map<std::string, Peer> peers_;
   std::optional<DiskVerification> verification_;  // Set once the replica is open.
   // The shards that have caught up except for record_losses, with the monotonic time since when.
@@ -67,6 +72,8 @@ class Replication {
   // it.
   ShardMask unchecked_shards_ = 0;
   ShardMask checked_shards_ = 0;
+  // They have copied from their peers, so the deletion log adds only what no replica has.
+  ShardMask compared_shards_ = 0;
   Timestamp recorded_index_restart_time_ = 0;
   ShardMask moved_shards_ = 0;  // Not yet current, but copied from both other replicas during a move.
   // The latest inputs for which plan_shard_map returned nothing.

@@ -13,7 +13,6 @@ namespace callcap {
 namespace {
 
 constexpr const char* kEndKey = "\xff";
-constexpr const char* kRecordedMarkerName = "RECORDED";
 constexpr size_t kProbeKeySize = 32;
 constexpr size_t kProbesPerDoubling = 4;
 
@@ -125,18 +124,16 @@ class RocksDbSalvageReader : public SalvageReader {
  public:
   Status add_database(const std::filesystem::path& directory) {
     std::error_code error;
-    std::vector<KeyRange>& ranges =
-        std::filesystem::exists(directory / kRecordedMarkerName, error) ? recorded_ranges_ : damaged_ranges_;
     bool has_table = false;
     for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
       if (entry.is_directory(error)) RETURN_IF_ERROR(add_database(entry));
       has_table |= entry.is_directory(error) || entry.path().extension() == ".sst";
       if (entry.path().extension() != ".sst") continue;
-      auto cursor = std::make_unique<TableCursor>(ranges);
+      auto cursor = std::make_unique<TableCursor>(damaged_ranges_);
       RETURN_IF_ERROR(cursor->open_file(entry));
       add_cursor(std::move(cursor));
     }
-    if (!has_table || lacks_table_file(directory)) ranges.push_back({"", kEndKey});
+    if (!has_table || lacks_table_file(directory)) damaged_ranges_.push_back({"", kEndKey});
     return make_system_error(error.value(), directory.native());
   }
 
@@ -150,7 +147,6 @@ class RocksDbSalvageReader : public SalvageReader {
   }
 
   std::vector<KeyRange> get_damaged_ranges() const override { return damaged_ranges_; }
-  std::vector<KeyRange> get_recorded_ranges() const override { return recorded_ranges_; }
 
  private:
   void add_cursor(std::unique_ptr<TableCursor> cursor) {
@@ -160,7 +156,6 @@ class RocksDbSalvageReader : public SalvageReader {
   }
 
   std::vector<KeyRange> damaged_ranges_;
-  std::vector<KeyRange> recorded_ranges_;
   std::multimap<std::string, std::unique_ptr<TableCursor>> cursors_;  // By their present key.
 };
 
@@ -170,16 +165,6 @@ bool is_file_damage(const rocksdb::Status& status) {
   // A damaged offset gives EINVAL.
   return status.IsIOError() ? has_error_number(status, EIO) || has_error_number(status, EINVAL)
                             : !status.ok();
-}
-
-Status mark_damage_as_recorded(const std::filesystem::path& directory) {
-  std::error_code error;
-  for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
-    const std::filesystem::path marker = entry.path() / kRecordedMarkerName;
-    if (entry.is_directory(error) && !std::filesystem::exists(marker, error))
-      RETURN_IF_ERROR(write_text_file(marker, ""));
-  }
-  return absl::OkStatus();
 }
 
 StatusOr<std::unique_ptr<SalvageReader>> open_salvage_reader(const std::filesystem::path& directory) {

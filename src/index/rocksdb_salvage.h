@@ -12,7 +12,5 @@ bool is_file_damage(const rocksdb::Status& status);
 
 // Reads all databases under `directory`.
 StatusOr<std::unique_ptr<SalvageReader>> open_salvage_reader(const std::filesystem::path& directory);
-// Marks each database in `directory`, which may be missing. See KeyValueStore::finish_salvage.
-Status mark_damage_as_recorded(const std::filesystem::path& directory);
 
 }  // namespace callcap

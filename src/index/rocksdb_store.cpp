@@ -259,8 +259,6 @@ class RocksDbStore : public KeyValueStore {
     return error ? make_system_error(error.value(), quarantine_directory_.native()) : absl::OkStatus();
   }
 
-  Status finish_salvage() override { return mark_damage_as_recorded(quarantine_directory_); }
-
  private:
   StatusOr<std::shared_lock<std::shared_mutex>> lock_database() {
     std::shared_lock lock(mutex_);

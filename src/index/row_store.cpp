@@ -15,6 +15,7 @@ constexpr size_t kFlushRowCount = 128;
 constexpr size_t kMaxFlushCount = 8;  // Per call of flush_due_rows.
 constexpr size_t kSalvageStepSize = size_t{1} << 20;
 constexpr size_t kListedDigestCount = 4096;
+constexpr Duration kMarkerSweepInterval = kMinute;
 constexpr size_t kMaxBufferedSize = 2 * WriteBuffer::kTargetSize;
 
 std::string make_progress_key() { return make_table_prefix(Table::kMetadata) + "repair_progress"; }
@@ -31,13 +32,6 @@ void merge_buffered_values(pb::Row& stored, std::string_view buffered) {
 RangeSet find_damaged_positions(const SalvageReader& reader) {
   RangeSet positions;
   for (const KeyRange& range : reader.get_damaged_ranges()) positions.add_ranges(get_key_positions(range));
-  // Earlier damage counts again in a shard whose loss row, which is at its first position, may be lost.
-  for (size_t shard = 0; shard < kShardCount; ++shard) {
-    const TimeRange shard_positions = get_shard_positions(shard);
-    if (!positions.contains_range({shard_positions.start, shard_positions.start + 1})) continue;
-    for (const KeyRange& range : reader.get_recorded_ranges())
-      positions.add_ranges(get_key_positions(range).get_intersection(shard_positions));
-  }
   return positions;
 }
 
@@ -58,7 +52,6 @@ Status RowStore::open_store(Timestamp now) {
   }
   // Clears the markers of rows that have expired or were sealed meanwhile.
   RETURN_IF_ERROR(store_rows(empty_rows, now));
-  if (deletion_log_) RETURN_IF_ERROR(deletion_log_->open_log());
   RETURN_IF_ERROR(journal_.open_journal());
   last_replayed_file_id_ = journal_.get_active_file_id();
   return absl::OkStatus();
@@ -87,10 +80,6 @@ StatusOr<pb::RepairProgress> RowStore::replay_journal(Timestamp now) {
                                   std::max(progress.saved_retention_horizon(), mark.retention_horizon()));
                             }));
   corrupt_journal_times_.add_ranges(damage.corrupt_times);
-  if (deletion_log_) {
-    RETURN_IF_ERROR(deletion_log_->replay_rows(
-        [&](std::span<const RowView> rows) { apply_rows(rows, last_replayed_file_id_, now); }));
-  }
 
   for (pb::RepairCursor& cursor : *progress.mutable_cursors()) {
     cursor.set_log_position(std::min(cursor.log_position(), damage.first_file_id - kMinute));
@@ -108,7 +97,6 @@ Status RowStore::write_batches(const std::vector<std::string>& batches, Timestam
   }
   std::vector<RowView> rows;
   for (const std::string& batch : batches) append_batch_rows(rows, batch);
-  if (deletion_log_) RETURN_IF_ERROR(deletion_log_->append_rows(rows, now));
   ASSIGN_OR_RETURN(const Timestamp file_id, journal_.append_batches(batches, now));
   apply_rows(rows, file_id, now);
   return absl::OkStatus();
@@ -135,7 +123,15 @@ void RowStore::apply_rows(std::span<const RowView> rows, Timestamp journal_file_
   }
 }
 
-StatusOr<bool> RowStore::remove_expired_data(Timestamp now) { return table_.remove_expired_data(now); }
+StatusOr<bool> RowStore::remove_expired_data(Timestamp now) {
+  // The sealer can finish a leg without a further write to its row.
+  if (std::abs(now - marker_sweep_time_) >= kMarkerSweepInterval) {
+    RETURN_IF_ERROR(
+        table_.remove_stale_markers(std::bind_front(&UnsealedLegs::contains_leg, &unsealed_legs_)));
+    marker_sweep_time_ = now;
+  }
+  return table_.remove_expired_data(now);
+}
 
 StatusOr<bool> RowStore::flush_due_rows(Timestamp now) {
   for (size_t flush_count = 0; flush_count < kMaxFlushCount; ++flush_count) {
@@ -301,6 +297,16 @@ StatusOr<RangeSet> RowStore::read_lost_times(ShardMask shards) const {
     times.add_ranges(find_lost_times(row.values(), kAllLegPositions));
   }
   return times;
+}
+
+StatusOr<bool> RowStore::has_calls() const {
+  bool has_call = unsealed_legs_.get_leg_count() != 0;
+  RETURN_IF_ERROR(store_.scan_range(make_prefix_range(make_table_prefix(Table::kSearch)),
+                                    [&](std::string_view, std::string_view) {
+                                      has_call = true;
+                                      return false;
+                                    }));
+  return has_call;
 }
 
 StatusOr<pb::SearchResponse> RowStore::search_calls(pb::SearchRequest request, SearchPart part,

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "index/deletion_log.h"
 #include "index/journal.h"
 #include "index/row_cache.h"
 #include "index/row_table.h"
@@ -21,9 +20,7 @@ StatusOr<pb::RepairProgress> read_progress(KeyValueStore& store);
 class RowStore {
  public:
   RowStore(Disk& disk, KeyValueStore& store, Duration retention, bool is_standalone = false)
-      : store_(store), journal_(disk, is_standalone), table_(store, retention) {
-    if (is_standalone) deletion_log_.emplace(disk);
-  }
+      : store_(store), journal_(disk, is_standalone), table_(store, retention) {}
 
   // Enables writing.
   Status open_store(Timestamp now);
@@ -62,6 +59,8 @@ class RowStore {
   StatusOr<pb::ReadRowsResponse> read_rows(const pb::RowSelection& selection) const;
   // Returns the times for which the loss row of one of `shards` lists lost records.
   StatusOr<RangeSet> read_lost_times(ShardMask shards) const;
+  // True if a leg is unsealed or has a search key.
+  StatusOr<bool> has_calls() const;
   // Requires a valid first position.
   StatusOr<pb::SearchResponse> search_calls(pb::SearchRequest request, SearchPart part,
                                             std::vector<std::string> unsealed_positions, Timestamp now) const;
@@ -84,7 +83,6 @@ class RowStore {
   KeyValueStore& store_;
 
   Journal journal_;
-  std::optional<DeletionLog> deletion_log_;
   WriteBuffer buffer_;
   RowTable table_;
   mutable RowCache coverage_cache_;
@@ -98,6 +96,7 @@ class RowStore {
   Timestamp replayed_write_mark_ = 0;
   Timestamp last_replayed_file_id_ = 0;
   Timestamp first_retained_file_id_ = 0;
+  Timestamp marker_sweep_time_ = 0;
   ShardMask synced_initialized_shards_ = 0;
 };
 

@@ -202,6 +202,19 @@ void RowTable::add_chunk(const std::string& key, const std::string& values, Time
   if (retention_start < kMaxTimestamp) *update.expiries[retention_start / kMinute].add_digests() = chunk;
 }
 
+Status RowTable::remove_stale_markers(const LegPredicate& is_unsealed) {
+  const std::string prefix = make_marker_key(Marker::kUnsealed, "");
+  std::vector<Mutation> mutations;
+  for (const std::string_view marker : markers_) {
+    if (marker.starts_with(prefix) && !is_unsealed(parse_leg_key(marker.substr(prefix.size()))))
+      mutations.push_back({Mutation::Kind::kDelete, std::string(marker)});
+  }
+  if (mutations.empty()) return absl::OkStatus();
+  RETURN_IF_ERROR(store_.write_batch(mutations));
+  for (const Mutation& mutation : mutations) markers_.erase(mutation.key);
+  return absl::OkStatus();
+}
+
 StatusOr<bool> RowTable::remove_expired_data(Timestamp now) {
   const Timestamp horizon = get_expiry_horizon(now);
   RETURN_IF_ERROR(remove_range({make_log_key(0), make_log_key(get_log_horizon(now))}));

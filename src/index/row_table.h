@@ -28,6 +28,8 @@ class RowTable {
   // Checks the format version. Returns the keys of the rows that were unsealed when they were last stored.
   StatusOr<std::vector<std::string>> open_table(Timestamp now);
   Status store_rows(const std::vector<pb::Row>& rows, const LegPredicate& is_unsealed, Timestamp now);
+  // Removes the markers of the legs that have been sealed since their rows were last stored.
+  Status remove_stale_markers(const LegPredicate& is_unsealed);
   // Removes some of what is past retention. Returns true if there may be more.
   StatusOr<bool> remove_expired_data(Timestamp now);
   // Removes the coverage of the days that no retained or kept leg of this table needs. Requires that the

@@ -1,5 +1,6 @@
 #include "index/write_marks.h"
 
+#include "index/deletion_witness.h"
 #include "index/row.h"
 #include "runtime/synchronization.h"
 
@@ -40,6 +41,7 @@ pb::WriteMarks make_message(const NodeContext& context) {
   pb::WriteMarks message;
   for (const auto& [replica, marks] : context.replica_write_marks) {
     (*message.mutable_marks())[replica] = marks.mark;
+    if (marks.previous_mark != 0) (*message.mutable_previous_marks())[replica] = marks.previous_mark;
     if (marks.unverified_mark != 0) (*message.mutable_unverified_marks())[replica] = marks.unverified_mark;
   }
   return message;
@@ -76,8 +78,12 @@ class MarkFile {
   std::map<std::string, NodeContext::WriteMarks> saved_marks_;
 };
 
-// Returns this node, then the unsuspected ones, then the others. The failure domains take turns, those of its
-// site first, because all the disks of one can be stalled.
+Task<ShardMask> get_witnessed_shards(Task<StatusOr<pb::Empty>> request, ShardMask shards) {
+  co_return (co_await request).ok() ? shards : 0;
+}
+
+}  // namespace
+
 std::vector<std::string> rank_witnesses(const NodeContext& context) {
   const std::shared_ptr<const ClusterView> view = context.membership.get_view();
   const pb::NodeInfo* own = view->find_node(context.name);
@@ -96,27 +102,24 @@ std::vector<std::string> rank_witnesses(const NodeContext& context) {
   return names;
 }
 
-Task<ShardMask> get_witnessed_shards(Task<StatusOr<pb::Empty>> request, ShardMask shards) {
-  co_return (co_await request).ok() ? shards : 0;
-}
-
-}  // namespace
-
 void record_write_mark(NodeContext& context, const std::string& replica, const pb::ReplicaState& state) {
   merge_marks(context.replica_write_marks[replica], state.write_mark(), state.unverified_mark());
 }
 
 Task<> serve_write_marks(NodeContext& context) {
+  context.loop.spawn_task(serve_deletion_log(context));
   const StatusOr<SharedBytes> content = co_await run_in_worker(context.loop, WorkerPool::kDisk, [&] {
     return read_checked_file(context.disk, kMarksPath, kMarksFormatVersion);
   });
-  merge_message(context, parse_message<pb::WriteMarks>(content.ok() ? as_text(content->get_view()) : ""));
+  const auto saved = parse_message<pb::WriteMarks>(content.ok() ? as_text(content->get_view()) : "");
+  for (const auto& entry : saved.previous_marks()) {
+    Timestamp& previous_mark = context.replica_write_marks[entry.first].previous_mark;
+    previous_mark = std::max(previous_mark, entry.second);
+  }
+  merge_message(context, saved);
   MarkFile file(context);
   register_rpc(context.network, kGetWriteMarks, [&](pb::Empty /*request*/) -> Task<StatusOr<pb::WriteMarks>> {
-    pb::WriteMarks message = make_message(context);
-    for (const auto& [replica, marks] : context.replica_write_marks)
-      (*message.mutable_previous_marks())[replica] = marks.previous_mark;
-    co_return message;
+    co_return make_message(context);
   });
   register_rpc(context.network, kStoreWriteMarks, [&](pb::WriteMarks marks) -> Task<StatusOr<pb::Empty>> {
     merge_message(context, std::move(marks));

@@ -10,10 +10,14 @@
 // write mark, its responses carry that mark, and the other nodes remember it as witnesses.
 namespace callcap {
 
+// Returns this node, then the unsuspected ones, then the others. The failure domains take turns, those of its
+// site first, because all the disks of one can be stalled.
+std::vector<std::string> rank_witnesses(const NodeContext& context);
+
 // `state` is from a response of `replica`.
 void record_write_mark(NodeContext& context, const std::string& replica, const pb::ReplicaState& state);
 
-// Keeps the recorded marks on disk, and serves them. Never returns.
+// Keeps the recorded marks and the deletion log on disk, and serves them. Never returns.
 Task<> serve_write_marks(NodeContext& context);
 
 // Returns the answer of each of `witnesses`.

@@ -4,6 +4,7 @@
 
 #include "cluster/deleted_blocks.h"
 #include "cluster/synchronized_clock.h"
+#include "index/deletion_witness.h"
 #include "index/row.h"
 #include "index/rpc_methods.h"
 #include "index/write_permission.h"
@@ -24,6 +25,10 @@ constexpr RoleMask kApi = 8;
 constexpr std::string_view kTimeIndependentMethods[] = {kProbeClock.name, kGetNodeStatus.name,
                                                         kGetLogTail.name, kReadMirror.name};
 
+// A node may call these on itself, even if it is decommissioned.
+constexpr std::string_view kLocalMethods[] = {kGetNodeStatus.name, kReadDeletionLog.name,
+                                              kAppendDeletionLog.name};
+
 // Any certificate of the CA may call these.
 constexpr std::string_view kUnrestrictedMethods[] = {kProbeClock.name, kProbe.name};
 
@@ -38,7 +43,7 @@ constexpr std::pair<std::string_view, RoleMask> kRequiredRoles[] = {
     {kSearchCalls.name, kApi},          {kListDigests.name, kIndex},
     {kExchangeState.name, kIndex},      {kKeepBlock.name, kIndex},
     {kGetPlan.name, kSniffer},          {kReadFragments.name, kStore},
-    {kFindPendingCall.name, kApi},
+    {kFindPendingCall.name, kApi},      {kAppendDeletionLog.name, kIndex | kApi},
 };
 
 bool holds_shard(const pb::ShardMap& map, const std::string& node) {
@@ -54,7 +59,8 @@ bool is_segment_key(std::string_view key) { return key.starts_with(make_catalog_
 bool is_part_of_handover(std::string_view method, const Message& request, const pb::ShardMap& map) {
   if (method == kExchangeState.name)
     return parse_message<pb::ExchangeStateRequest>(request.body).shard_map().epoch() <= map.epoch();
-  if (method == kListDigests.name) return holds_shard(map, request.peer_name);
+  if (method == kListDigests.name || method == kReadDeletionLog.name)
+    return holds_shard(map, request.peer_name);
   if (method != kReadRows.name) return method == kCheckChunks.name;
   const pb::RowSelection selection = parse_message<pb::ReadRowsRequest>(request.body).selection();
   return holds_shard(map, request.peer_name) ||
@@ -134,7 +140,8 @@ bool AccessPolicy::may_send_request(std::string_view method) const {
 Status AccessPolicy::authorize_request(std::string_view method, const Message& request) {
   if (!may_send_request(method)) return absl::UnavailableError("the node's time is not confirmed");
   if (std::ranges::count(kUnrestrictedMethods, method) > 0) return absl::OkStatus();
-  if (method == kGetNodeStatus.name && request.peer_name == context_.name) return absl::OkStatus();
+  if (request.peer_name == context_.name && std::ranges::count(kLocalMethods, method) > 0)
+    return absl::OkStatus();
   const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
   const pb::NodeInfo* sender = view->find_node(request.peer_name);
   if (!sender)

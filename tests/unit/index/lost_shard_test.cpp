@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "index/row_losses.h"
 #include "index/rpc_methods.h"
 #include "unit/index/index_fixture.h"
@@ -188,28 +186,6 @@ TEST_F(LostShardTest, StandaloneNodeReportsAnOutdatedIndexDirectory) {
   expect_complete_calls("early", kCallCount);
 }
 
-TEST_F(LostShardTest, OutdatedIndexDirectoryOfAStandaloneNodeUndoesNoDeletionOrRevocation) {
-  start_cluster(1, {.is_standalone = true});
-  ASSERT_TRUE(run_task(get_client().put_entry({"token/hash", 1, "valid"})).ok());
-  store_calls("call");
-  const SimulatedDisk::Snapshot old_disk = get_node("index1").get_disk().take_snapshot();
-  ASSERT_TRUE(run_task(get_client().delete_call(find_call("call0"))).ok());
-  ASSERT_TRUE(run_task(get_client().put_entry({"token/hash", 2, "revoked"})).ok());
-  // The second time, the index has already been repaired once.
-  for (int round = 0; round < 2; ++round) {
-    SimulatedDisk::Snapshot disk = old_disk;
-    for (const auto& [path, content] : get_node("index1").get_disk().take_snapshot()) {
-      if (path.starts_with("cluster/") || path.starts_with("deletions/")) disk[path] = content;
-    }
-    restart_with_disk("index1", disk);
-    wait_until_ready("index1");
-    for (const char* call_id : {"call0", "call0-b2b"}) EXPECT_THAT(find_calls(call_id).value(), IsEmpty());
-    EXPECT_EQ(run_task(get_client().get_entry("token/hash")).value().value, "revoked");
-    EXPECT_EQ(find_call("call1").packet_count(), kCallPacketCount);
-    cluster->run_for(kMinute);
-  }
-}
-
 // The parameter is true if the other nodes are down while the index nodes start.
 class ReplacedDiskTest : public LostShardTest, public testing::WithParamInterface<bool> {
  protected:
@@ -278,8 +254,7 @@ TEST_P(ReplacedDiskTest, OneOldDiskIsNoLoss) {
   expect_complete_calls("lost", kCallCount);
 }
 
-// README.md describes this known issue.
-TEST_F(LostShardTest, KnownIssueOldDisksOfAllReplicasUndoADeletion) {
+TEST_F(LostShardTest, OldDisksOfAllReplicasUndoNoDeletion) {
   start_cluster();
   store_calls("call");
   std::map<std::string, SimulatedDisk::Snapshot> disks;
@@ -287,12 +262,10 @@ TEST_F(LostShardTest, KnownIssueOldDisksOfAllReplicasUndoADeletion) {
   ASSERT_TRUE(run_task(get_client().delete_call(find_call("call0"))).ok());
   for (const std::string& name : replicas) restart_with_disk(name, disks[name]);
   cluster->run_for(10 * kSecond);
-  const size_t call_count = find_calls("call0").value().size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call_count, 0), "call_count");
+  EXPECT_THAT(find_calls("call0").value(), IsEmpty());
 }
 
-// README.md describes this known issue.
-TEST_F(LostShardTest, KnownIssueOldDisksAreNotReportedAfterASecondRestartWithoutWitnesses) {
+TEST_F(LostShardTest, OldDisksAreReportedAfterASecondRestartWithoutWitnesses) {
   start_cluster();
   std::map<std::string, SimulatedDisk::Snapshot> disks;
   for (const std::string& name : replicas) disks[name] = get_node(name).get_disk().take_snapshot();
@@ -308,8 +281,9 @@ TEST_F(LostShardTest, KnownIssueOldDisksAreNotReportedAfterASecondRestartWithout
   for (const std::string& name : replicas) get_node(name).kill_process();
   for (const auto& [name, node] : cluster->get_nodes()) node->start_process();
   cluster->run_for(20 * kSecond);
-  const bool is_unavailable = absl::IsUnavailable(find_calls("lost0").status());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_unavailable), "is_unavailable");
+  EXPECT_TRUE(absl::IsUnavailable(find_calls("lost0").status()));
+  for (const std::string& name : replicas)
+    EXPECT_THAT(get_node(name).get_disk().list_files("index/rollback-checks").value(), IsEmpty());
 }
 
 TEST_F(LostShardTest, TwoEmptyDisksAreALossIfTheThirdReplicaFailedDirectlyAfterItsReplacement) {

@@ -1,5 +1,7 @@
 #include "base/files.h"
 #include "index/backup.h"
+#include "index/chunk.h"
+#include "index/rocksdb_salvage.h"
 #include "index/row_store.h"
 #include "index/rpc_methods.h"
 #include "records/conversions.h"
@@ -141,13 +143,35 @@ TEST_F(RecoveryTest, StandaloneNodeSalvagesItsRowsAndRestoresTheOthers) {
   EXPECT_GT(outcomes.complete_count, kCallCount / 2);
   EXPECT_GT(outcomes.reported_count, 0);
   EXPECT_THAT(get_alerts("index1"), HasSubstr("index_rows_lost"));
-  EXPECT_TRUE(std::filesystem::exists(directory / "index1/tables.corrupt"));
+  EXPECT_FALSE(std::filesystem::exists(directory / "index1/tables.corrupt"));
   publish_calls("new", 50);
   cluster->run_for(kMinute);
   expect_complete_calls("new", 50);
 
   restore_backup("index1", backup);
   expect_complete_calls("call", kCallCount);
+}
+
+TEST_F(RecoveryTest, NoFileHasTheRowsOfACallThatIsDeletedAfterASalvageWithLosses) {
+  store_calls(1);
+  corrupt_tables("index1", {0.2});
+  cluster->run_for(kMinute);
+  ASSERT_THAT(get_alerts("index1"), HasSubstr("index_rows_lost"));
+  const pb::Manifest call = find_call(search_call_ids({}).at(0));
+  ASSERT_TRUE(run_task(get_client().delete_call(call)).ok());
+  cluster->run_for(2 * kMinute);
+  get_node("index1").kill_process();
+  const std::string key = make_leg_key(from_proto(call.legs(0).id()));
+  std::string values;
+  ASSERT_TRUE(open_salvage_reader(directory / "index1")
+                  .value()
+                  ->read_entries([&](std::string_view chunk_key, std::string_view chunk) {
+                    if (chunk_key.starts_with(key)) decompress_chunk(chunk, values).IgnoreError();
+                    return true;
+                  })
+                  .ok());
+  EXPECT_TRUE(contains_fact(values, {pb::Record::kDeletion}));
+  EXPECT_FALSE(contains_fact(values, {pb::Record::kLegState, pb::Record::kFragment, pb::Record::kSeal}));
 }
 
 TEST_F(RecoveryTest, StandaloneNodeLosesNothingWithADamagedManifest) {
@@ -268,7 +292,7 @@ TEST_F(RecoveryTest, StandaloneNodeReportsDamageThatAffectsOnlyTheCatalog) {
   cluster->run_for(kMinute);
   EXPECT_LT(run_task(get_client().scan_entries("segment/", "", 1000)).value().size(), 300);
   EXPECT_THAT(get_alerts("index1"), HasSubstr("index_rows_lost"));
-  EXPECT_TRUE(std::filesystem::exists(directory / "index1/tables.corrupt"));
+  EXPECT_FALSE(std::filesystem::exists(directory / "index1/tables.corrupt"));
 }
 
 TEST_F(RecoveryTest, BackupFromJustAfterALossDoesNotClearIt) {

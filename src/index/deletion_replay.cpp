@@ -1,0 +1,127 @@
+#include "index/deletion_replay.h"
+
+#include "base/hash.h"
+#include "index/deletion_log.h"
+#include "index/deletion_witness.h"
+#include "index/rpc_methods.h"
+
+namespace callcap {
+namespace {
+
+constexpr size_t kRequiredWitnessCount = 2;
+constexpr Duration kRetryDelay = 2 * kSecond;
+constexpr Duration kOwnLogRetryDelay = 20 * kMillisecond;
+constexpr size_t kMaxPageCount = 2 * DeletionLog::kMaxSize / DeletionLog::kPageSize;
+constexpr size_t kMaxCandidateCount = size_t{1} << 20;
+
+// Returns the entries of `page` in `shards` that `rows` lacks and has not superseded.
+StatusOr<pb::RowBatch> find_missing_entries(const RowStore& rows, const pb::DeletionLogPage& page,
+                                            ShardMask shards) {
+  pb::ReadRowsResponse candidates;
+  for (const pb::DeletionLogEntry& entry : page.entries()) {
+    if (!(get_row_shards(entry.key()) & shards)) continue;
+    ASSIGN_OR_RETURN(const pb::Row local, rows.read_row(entry.key()));
+    // A stored keep record differs from its entry.
+    const std::vector<pb::DeletionLogEntry> stored = make_log_entries({local.key(), local.values()}, 0);
+    if (std::ranges::count(stored, entry.values(), &pb::DeletionLogEntry::values) == 0)
+      *candidates.add_rows() = make_row(entry.key(), entry.values());
+  }
+  return rows.find_missing_values(candidates);
+}
+
+}  // namespace
+
+Task<> DeletionReplay::collect_entries() {
+  while (true) {
+    has_queried_witnesses_ |= (co_await query_witnesses()).ok();
+    co_await sleep_for(context_.loop, has_queried_witnesses_ ? kRetryDelay : kOwnLogRetryDelay);
+  }
+}
+
+// Most logs are equal, so their digests decide which ones to read. Fails only without this node's own log.
+Task<Status> DeletionReplay::query_witnesses() {
+  std::vector<pb::NodeInfo> witnesses;
+  for (const auto view = context_.membership.get_view(); const pb::NodeInfo& node : view->get_nodes()) {
+    if (node.name() != context_.name && !node.is_decommissioned() &&
+        !answered_witnesses_.contains(node.name()) &&
+        !(has_queried_witnesses_ && context_.peers.is_suspected(node.name())))
+      witnesses.push_back(node);
+  }
+  if (witnesses.empty()) co_return absl::OkStatus();
+  pb::ReadDeletionLogRequest request;
+  request.set_is_digest_only(true);
+  CO_ASSIGN_OR_RETURN(const pb::DeletionLogPage own,
+                      co_await read_deletion_log(context_, context_.name, request));
+  witness_counts_[0] = witness_counts_[own.digest()] = kRequiredWitnessCount;
+  std::vector<Task<StatusOr<pb::DeletionLogPage>>> requests;
+  requests.reserve(witnesses.size());
+  for (const pb::NodeInfo& node : witnesses)
+    requests.push_back(read_deletion_log(context_, node.name(), request));
+  const auto pages = co_await wait_for_all(context_.loop, std::move(requests));
+  for (size_t index = 0; index < witnesses.size(); ++index) {
+    if (!pages[index].ok()) continue;
+    const pb::NodeInfo& node = witnesses[index];
+    if (size_t& count = witness_counts_[pages[index]->digest()]; count < kRequiredWitnessCount) {
+      if (!(co_await read_witness(node.name(), node.is_index())).ok()) continue;
+      count += node.is_index() ? kRequiredWitnessCount : 1;
+    }
+    answered_witnesses_.insert(node.name());
+  }
+  co_return absl::OkStatus();
+}
+
+Task<Status> DeletionReplay::read_witness(std::string node, bool is_index) {
+  const uint64_t node_hash = hash_text(node);
+  pb::ReadDeletionLogRequest request;
+  for (size_t page_count = 0; page_count < kMaxPageCount; ++page_count) {
+    CO_ASSIGN_OR_RETURN(const pb::DeletionLogPage page, co_await read_deletion_log(context_, node, request));
+    pb::DeletionLogBatch accepted;
+    for (const pb::DeletionLogEntry& entry : page.entries()) {
+      const uint64_t hash = hash_log_entry(entry);
+      const auto first = first_witnesses_.find(hash);
+      if (is_index || (first != first_witnesses_.end() && first->second != node_hash)) {
+        *accepted.add_entries() = entry;
+      } else if (first_witnesses_.size() < kMaxCandidateCount) {
+        first_witnesses_.emplace(hash, node_hash);
+      }
+    }
+    if (!accepted.entries().empty()) {
+      CO_RETURN_IF_ERROR(
+          (co_await context_.peers.call_rpc(context_.name, kAppendDeletionLog, accepted, kIndexRpcTimeout))
+              .status());
+    }
+    if (!page.has_more()) break;
+    *request.mutable_cursor() = page.cursor();
+  }
+  co_return absl::OkStatus();
+}
+
+Task<Status> DeletionReplay::apply_entries(ShardMask shards) {
+  const bool has_all_entries = has_queried_witnesses_;
+  if (shards == 0 || replica_.is_salvaging()) co_return absl::OkStatus();
+  if (generation_ != replica_.get_generation()) cursor_shards_ = replayed_shards_ = 0;
+  generation_ = replica_.get_generation();
+  if (shards & ~std::exchange(cursor_shards_, shards)) cursor_.Clear();
+  replayed_shards_ &= shards;
+  for (bool has_more = true; has_more;) {
+    pb::ReadDeletionLogRequest request;
+    *request.mutable_cursor() = cursor_;
+    CO_ASSIGN_OR_RETURN(const pb::DeletionLogPage page,
+                        co_await read_deletion_log(context_, context_.name, request));
+    if (!page.entries().empty()) {
+      const StatusOr<pb::RowBatch> batch = co_await run_in_worker(context_.loop, WorkerPool::kIndex, [&] {
+        return find_missing_entries(replica_.get_store(), page, shards);
+      });
+      if (generation_ == replica_.get_generation()) replica_.check_corruption(batch.status());
+      CO_RETURN_IF_ERROR(batch.status());
+      const std::vector<std::string> batches = {batch->SerializeAsString()};
+      if (!batch->rows().empty()) CO_RETURN_IF_ERROR(co_await replica_.write_batches(batches));
+    }
+    cursor_ = page.cursor();
+    has_more = page.has_more();
+  }
+  if (has_all_entries) replayed_shards_ = shards;
+  co_return absl::OkStatus();
+}
+
+}  // namespace callcap

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <set>
+
+#include "index/replica.h"
+#include "proto/deletion_log.pb.h"
+
+namespace callcap {
+
+// Merges the other nodes' deletion logs into this node's, and that one into its replica. A node without the
+// index role may not write a tombstone, so its entry counts only once a second node has the same one. Used on
+// the event loop only.
+class DeletionReplay {
+ public:
+  DeletionReplay(NodeContext& context, Replica& replica) : context_(context), replica_(replica) {}
+
+  // Reads the log of each node once, whenever it first answers. Never returns.
+  Task<> collect_entries();
+  // Writes the entries that the replica lacks in `shards`.
+  Task<Status> apply_entries(ShardMask shards);
+  // The shards that have the entries of all nodes that answered the first request.
+  ShardMask get_replayed_shards() const {
+    return generation_ == replica_.get_generation() ? replayed_shards_ : 0;
+  }
+
+ private:
+  Task<Status> query_witnesses();
+  // Returns once this node's log has the accepted entries of `node`.
+  Task<Status> read_witness(std::string node, bool is_index);
+
+  NodeContext& context_;
+  Replica& replica_;
+  bool has_queried_witnesses_ = false;
+  std::set<std::string> answered_witnesses_;
+  // For each digest of a log, how many nodes have supplied that log. An index node counts as two.
+  std::map<uint64_t, size_t> witness_counts_;
+  // By hash_log_entry, the hash of the name of the first node that has supplied the entry.
+  absl::flat_hash_map<uint64_t, uint64_t> first_witnesses_;
+  pb::DeletionLogCursor cursor_;
+  ShardMask cursor_shards_ = 0;  // Those that have the entries before `cursor_`.
+  ShardMask replayed_shards_ = 0;
+  uint64_t generation_ = 0;
+};
+
+}  // namespace callcap

@@ -1,0 +1,254 @@
+#include "index/deletion_log.h"
+
+#include "index/deletion_witness.h"
+#include "index/rpc_methods.h"
+#include "proto/access.pb.h"
+#include "records/conversions.h"
+#include "unit/index/index_fixture.h"
+
+namespace callcap {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+
+class DeletionLogTest : public IndexFixture {
+ protected:
+  using Disks = std::map<std::string, SimulatedDisk::Snapshot>;
+
+  static CatalogEntry make_token(Timestamp revoked_at) {
+    pb::Token token;
+    token.set_name("support");
+    token.set_revoked_at(revoked_at);
+    return {"token/hash", revoked_at == 0 ? 1u : 2u, token.SerializeAsString()};
+  }
+
+  static pb::DeletionLogEntry make_tombstone_entry(const LegId& leg, Timestamp logged_at) {
+    pb::Record record = make_record(leg, "", 1);
+    record.mutable_deletion()->set_end(kMaxTimestamp);
+    const pb::Row row = make_record_row(record);
+    return make_log_entries({row.key(), row.values()}, logged_at).at(0);
+  }
+
+  void store_calls(int index_node_count = 3) {
+    start_cluster(index_node_count, {.is_standalone = index_node_count == 1});
+    ASSERT_TRUE(run_task(get_client().put_entry(make_token(0))).ok());
+    publish_calls("call", 3);
+    cluster->run_for(2 * kMinute);
+  }
+
+  void delete_keep_and_revoke() {
+    ASSERT_TRUE(run_task(get_client().delete_call(find_call("call0"))).ok());
+    ASSERT_TRUE(run_task(get_client().keep_call(find_call("call1"), {})).ok());
+    ASSERT_TRUE(run_task(get_client().put_entry(make_token(1))).ok());
+  }
+
+  void expect_all_decisions() {
+    for (const char* call_id : {"call0", "call0-b2b"}) EXPECT_THAT(find_calls(call_id).value(), IsEmpty());
+    EXPECT_TRUE(find_call("call1").is_kept());
+    EXPECT_EQ(run_task(get_client().get_entry("token/hash")).value().value, make_token(1).value);
+    EXPECT_FALSE(find_call("call2").is_kept());
+  }
+
+  Disks take_snapshots(const std::vector<std::string>& names) {
+    Disks disks;
+    for (const std::string& name : names) disks[name] = get_node(name).get_disk().take_snapshot();
+    return disks;
+  }
+
+  void restart_with_disks(const Disks& disks) {
+    for (const auto& [name, disk] : disks) restart_with_disk(name, disk);
+  }
+
+  void append_entry(const std::string& node, const pb::DeletionLogEntry& entry) {
+    pb::DeletionLogBatch batch;
+    *batch.add_entries() = entry;
+    call_replica(node, kAppendDeletionLog, batch);
+  }
+
+  const std::vector<std::string> replicas = {"index1", "index2", "index3"};
+};
+
+TEST_F(DeletionLogTest, ReplicasOnOldDisksNeverAnswerWithADeletedCall) {
+  store_calls();
+  const Disks disks = take_snapshots(replicas);
+  delete_keep_and_revoke();
+  // The witnesses answer after the replicas have compared their rows.
+  for (const char* name : {"proxy", "relay", "client"}) get_node(name).set_paused(true);
+  restart_with_disks(disks);
+  cluster->run_for(500 * kMillisecond);
+  for (const char* name : {"proxy", "relay", "client"}) get_node(name).set_paused(false);
+  for (int step = 0; step < 100; ++step) {
+    const auto calls = find_calls("call0");
+    EXPECT_TRUE(!calls.ok() || calls->empty()) << step;
+    cluster->run_for(20 * kMillisecond);
+  }
+  expect_all_decisions();
+}
+
+TEST_F(DeletionLogTest, NodesThatOnlyPolledRestoreTheDecisionsWhenTheyStartLate) {
+  store_calls();
+  const Disks disks = take_snapshots({"index1", "index2", "index3", "client"});
+  for (const char* name : {"proxy", "relay"}) get_node(name).kill_process();
+  delete_keep_and_revoke();
+  for (const char* name : {"proxy", "relay"}) get_node(name).start_process();
+  cluster->run_for(40 * kSecond);
+  for (const char* name : {"proxy", "relay"}) get_node(name).lose_power();
+  restart_with_disks(disks);
+  cluster->run_for(20 * kSecond);
+  ASSERT_EQ(find_calls("call0").value().size(), 1u);
+  for (const char* name : {"proxy", "relay"}) {
+    get_node(name).start_process();
+    cluster->run_for(20 * kSecond);
+  }
+  expect_all_decisions();
+}
+
+TEST_F(DeletionLogTest, LogOfOneIndexNodeRestoresTheDecisions) {
+  store_calls();
+  const Disks disks = take_snapshots({"index1", "index2", "index3", "client", "proxy", "relay"});
+  delete_keep_and_revoke();
+  // It has the log, but the rows of the old disk.
+  Disks partial_disks = disks;
+  for (const auto& [path, content] : get_node("index2").get_disk().take_snapshot()) {
+    if (path.starts_with("deletions/")) partial_disks["index2"][path] = content;
+  }
+  restart_with_disks(partial_disks);
+  cluster->run_for(10 * kSecond);
+  get_node("index2").kill_process();
+  expect_all_decisions();
+}
+
+TEST_F(DeletionLogTest, OutdatedIndexDirectoryOfAStandaloneNodeUndoesNoDecision) {
+  store_calls(1);
+  const Disks old_disks = take_snapshots({"index1", "client", "proxy", "relay"});
+  delete_keep_and_revoke();
+  // The second time, the index has already been repaired once.
+  for (int round = 0; round < 2; ++round) {
+    Disks disks = old_disks;
+    for (const auto& [path, content] : get_node("index1").get_disk().take_snapshot()) {
+      if (path.starts_with("cluster/") || path.starts_with("deletions/")) disks["index1"][path] = content;
+    }
+    restart_with_disks(disks);
+    wait_until_ready("index1");
+    expect_all_decisions();
+    EXPECT_EQ(find_call("call2").packet_count(), kCallPacketCount);
+    cluster->run_for(kMinute);
+  }
+}
+
+TEST_F(DeletionLogTest, EntryOfOneNodeDeletesNoCall) {
+  store_calls();
+  const pb::DeletionLogEntry entry = make_tombstone_entry(make_leg("call0").get_id(), 1);
+  const auto restart_replicas = [&] {
+    cluster->run_for(kMinute);
+    restart_with_disks(take_snapshots(replicas));
+    cluster->run_for(kMinute);
+  };
+  append_entry("proxy", entry);
+  restart_replicas();
+  expect_complete_calls("call", 3);
+  append_entry("relay", entry);
+  restart_replicas();
+  EXPECT_THAT(find_calls("call0").value(), IsEmpty());
+}
+
+TEST_F(DeletionLogTest, LogTakesNoValidTokenAndNoOtherRow) {
+  start_cluster();
+  for (const pb::Row& row :
+       {make_catalog_row(make_token(0)), make_catalog_row({"segment/1", 2, "value"}),
+        make_record_row(make_leg("call").make_state("proxy", 1, 2)), make_row("", "x")}) {
+    pb::DeletionLogEntry entry;
+    entry.set_key(row.key());
+    entry.set_values(row.values());
+    append_entry("proxy", entry);
+  }
+  EXPECT_THAT(call_replica("proxy", kReadDeletionLog, {}).entries(), IsEmpty());
+}
+
+TEST_F(DeletionLogTest, SnifferGetsNoNumberOrCallId) {
+  store_calls();
+  const pb::LegRecord state = find_call("call1").legs(0).state();
+  delete_keep_and_revoke();
+  cluster->run_for(40 * kSecond);
+  for (const char* name : {"proxy", "relay"}) {
+    const pb::DeletionLogPage page = call_replica(name, kReadDeletionLog, {});
+    // Two legs of each call, and the token.
+    EXPECT_GE(page.entries_size(), 5);
+    for (const std::string& text :
+         {std::string("call"), state.from_number().substr(3), state.to_number().substr(3)})
+      EXPECT_THAT(page.SerializeAsString(), Not(HasSubstr(text)));
+    for (const pb::DeletionLogEntry& entry : page.entries()) {
+      for (const pb::Record& record : select_records(entry.values(), {pb::Record::kKeep}))
+        EXPECT_EQ(record.keep().ByteSizeLong(), 0u);
+    }
+  }
+}
+
+TEST_F(DeletionLogTest, DeletionAndRestartNeedNoOtherNode) {
+  store_calls();
+  for (const char* name : {"proxy", "relay"}) cluster->set_node_isolated(name, true);
+  delete_keep_and_revoke();
+  restart_with_disks(take_snapshots(replicas));
+  for (const std::string& name : replicas) wait_until_ready(name);
+  expect_all_decisions();
+}
+
+TEST_F(DeletionLogTest, LogOfSeveralPagesIsReplayed) {
+  store_calls();
+  pb::DeletionLogBatch batch;
+  for (uint64_t index = 0; index < 8000; ++index)
+    *batch.add_entries() = make_tombstone_entry({hash_integer(index), 2}, 1);
+  *batch.add_entries() = make_tombstone_entry(make_leg("call0").get_id(), 1);
+  for (const char* name : {"proxy", "relay"}) call_replica(name, kAppendDeletionLog, batch);
+  ASSERT_TRUE(call_replica("proxy", kReadDeletionLog, {}).has_more());
+  restart_with_disks(take_snapshots(replicas));
+  for (const std::string& name : replicas) wait_until_ready(name);
+  EXPECT_THAT(find_calls("call0").value(), IsEmpty());
+}
+
+TEST_F(DeletionLogTest, FullLogEvictsItsOldestEntriesAndCompactsItsFiles) {
+  constexpr size_t kMaxSize = 16 << 10;
+  constexpr uint64_t kEntryCount = 2000;
+  start_cluster();
+  NodeContext& context = get_node("client").get_context();
+  DeletionLog log(context.loop, context.disk, kMaxSize);
+  ASSERT_TRUE(run_task(log.load_entries()).ok());
+  for (uint64_t index = 1; index <= kEntryCount; ++index) {
+    log.add_entry(make_tombstone_entry({index, 2}, index));
+    ASSERT_TRUE(run_task(log.save_entries(index * kSecond)).ok());
+  }
+  log.add_entry(make_tombstone_entry({1, 2}, 1));
+  size_t disk_size = 0;
+  for (const auto& [path, content] : get_node("client").get_disk().take_snapshot())
+    disk_size += path.starts_with("deletions/") ? content.size() : 0;
+  EXPECT_LT(disk_size, kMaxSize);
+
+  DeletionLog reloaded_log(context.loop, context.disk, kMaxSize);
+  ASSERT_TRUE(run_task(reloaded_log.load_entries()).ok());
+  EXPECT_EQ(reloaded_log.get_digest(), log.get_digest());
+  const pb::DeletionLogPage page = reloaded_log.read_page({});
+  ASSERT_GT(page.entries_size(), 20);
+  ASSERT_LT(page.entries_size(), 100);
+  for (const pb::DeletionLogEntry& entry : page.entries())
+    EXPECT_GT(entry.logged_at(), kEntryCount - page.entries_size());
+}
+
+TEST_F(DeletionLogTest, BatchOfWholeRowsWithoutATimeIsLoaded) {
+  start_cluster();
+  NodeContext& context = get_node("client").get_context();
+  pb::RowBatch batch;
+  const pb::DeletionLogEntry entry = make_tombstone_entry({1, 2}, 0);
+  *batch.add_rows() = make_row(entry.key(), entry.values());
+  *batch.add_rows() = make_catalog_row(make_token(1));
+  Journal journal(context.disk, /*records_end=*/false, "deletions");
+  ASSERT_TRUE(journal.open_journal().ok());
+  ASSERT_TRUE(journal.append_batches({batch.SerializeAsString()}, kSecond).ok());
+  DeletionLog log(context.loop, context.disk);
+  ASSERT_TRUE(run_task(log.load_entries()).ok());
+  EXPECT_EQ(log.read_page({}).entries_size(), 2);
+}
+
+}  // namespace
+}  // namespace callcap
