@@ -179,7 +179,8 @@ TEST_F(ClientTest, RetentionRemovesAllButKeptCalls) {
     EXPECT_LE(list_keys(node, "e").size(), 4u);
     EXPECT_EQ(list_keys(node, "s").size(), 5u);
     EXPECT_THAT(list_keys(node, "x"), IsEmpty());
-    EXPECT_LE(get_node(node).get_disk().get_file_sizes().size(), 4u);
+    EXPECT_EQ(get_node(node).get_disk().list_files("deletions").value().size(), 1u);
+    EXPECT_LE(get_node(node).get_disk().get_file_sizes().size(), 5u);
   }
   get_node("index3").kill_process();
   EXPECT_EQ(find_call("call3-b2b").revision(), kept.revision());
