@@ -255,10 +255,13 @@ std::vector<ReplicaDisk> Replication::list_disks(size_t shard) const {
   return disks;
 }
 
-// Two peers that count have every entry, because they have replayed the log or copied from such peers.
+// Two peers that count have every entry, because they have replayed the log or copied from such peers. After
+// a move, one of them can be the predecessor.
 bool Replication::needs_deletion_replay(size_t shard) const {
-  return !(deletion_replay_.get_replayed_shards() & get_shard_bit(shard)) &&
-         std::ranges::count(list_disks(shard), true, &ReplicaDisk::is_authoritative) < 2;
+  const ShardMask shard_bit = get_shard_bit(shard);
+  if (deletion_replay_.get_replayed_shards() & shard_bit) return false;
+  const auto peer_count = std::ranges::count(list_disks(shard), true, &ReplicaDisk::is_authoritative);
+  return peer_count + has_copied_from_predecessor(shard_bit) < 2;
 }
 
 // Beside a peer that may return, this replica counts only with proof that its own disk is the latest.
