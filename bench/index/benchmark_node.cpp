@@ -1,5 +1,6 @@
 #include "benchmark_node.h"
 
+#include "index/write_marks.h"
 #include "runtime/posix_disk.h"
 #include "synthetic_call.h"
 
@@ -36,6 +37,7 @@ void BenchmarkNode::start_node(const std::vector<pb::NodeInfo>& cluster_nodes) {
   run_on_loop([&] {
     for (const pb::NodeInfo& node : cluster_nodes) membership_.register_node(node);
     peers_->start_serving();
+    loop_.spawn_task(serve_write_marks(*context_));
     if (!store_) return;
     role_ = make_index_role(*context_, *store_);
     role_->start_serving();

@@ -45,3 +45,5 @@ With 3dd6bfa as the previous release, the unchanged test failed in 3 of 7 runs. 
 | `start_missed` before a call whose INVITE is in its dump, in 1 call | A proxy without state met the dialog at its answer and announced the reversed tags. That alias did not start *after* the answer on the gateway's clock, so a relay without state made it the root | An alias with reversed tags is always the child of the answered leg, whatever the times |
 
 With both fixes, the scenario had no violation in 8 of 8 runs.
+
+The first cause then appeared by itself, while a second test run compiled on the same machine: three gaps of 65 to 105 ms on the proxy of 0.4.0, with one start.
