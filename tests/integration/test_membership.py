@@ -165,6 +165,7 @@ def test_replaced_machine_is_refused(machines):
 
 def test_node_can_move_to_another_address_with_its_data(machines):
     machines.start_ready_node("relay")
+    wait_until(lambda: machines.get_node_status("relay"), "relay is registered")
     machines.stop_process("relay")
     machines.get_data_directory("relay").rename(machines.get_data_directory("spare"))
     machines.issue_certificate("spare", name="relay")
