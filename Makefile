@@ -7,7 +7,7 @@ LIVE_JOB_COUNT := $(shell echo $$(( $(CORE_COUNT) < 32 ? ($(CORE_COUNT) + 1) / 2
 CTEST := scripts/run-as-root ctest --output-on-failure --parallel $(CORE_COUNT) --test-dir
 PYTEST_INTEGRATION := scripts/run-as-root $(PYTHON) -m pytest tests/integration --dist loadfile --durations 20
 # The other modules' unit tests have one thread. A live cluster runs their code under ThreadSanitizer.
-THREADED_MODULES := api capture client correlate runtime split
+THREADED_MODULES := api capture client runtime split
 # These modules' unit tests assert deadlines on the real clock.
 REAL_TIME_TESTS := '^(api|capture|runtime)[.]'
 RUN_IN_PARALLEL := --no-print-directory --jobs --keep-going --output-sync=target
