@@ -10,6 +10,8 @@
 
 namespace callcap {
 
+class ObjectStore;
+
 // What a role needs from its node, real or simulated. It outlives the roles.
 struct NodeContext {
   std::string name;
@@ -29,6 +31,8 @@ struct NodeContext {
   // See NodeOptions for these two fields.
   std::atomic<Duration> payload_retention = 0;
   std::atomic<Duration> rtp_header_retention = 0;
+  ObjectStore* object_store = nullptr;  // Null without --object-store.
+  Duration object_store_after = 0;
   // What this node has received from each index node, as in pb::WriteMarks. See index/write_marks.h.
   struct WriteMarks {
     Timestamp mark = 0;

@@ -4,6 +4,7 @@
 
 #include "capture/kernel_source.h"
 #include "cluster/etcd_client.h"
+#include "object_store/s3_options.h"
 #include "sniffer/sniffer_role.h"
 
 namespace callcap {
@@ -31,6 +32,8 @@ struct NodeOptions {
   // `retention`. See journal/media-retention.md.
   Duration payload_retention = 0;
   Duration rtp_header_retention = 0;
+  S3Options object_store;
+  Duration object_store_after = kHour;
   Duration clock_offset = 0;
   KernelSourceOptions capture;
   SnifferOptions sniffer;

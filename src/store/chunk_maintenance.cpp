@@ -107,6 +107,7 @@ Task<> remove_expired_chunks(NodeContext& context, Catalog& catalog, ChunkStore&
 Task<bool> is_orphan(NodeContext& context, const pb::Segment& segment, ChunkStore& chunks,
                      SharedChunk chunk) {
   const ChunkId id = chunk->name.id;
+  if (is_segment_migrated(segment)) co_return true;
   if (id.index >= get_chunk_count(segment)) co_return false;
   if (is_segment_empty(segment)) co_return true;
   if (segment.holders(id.index) == context.name || has_copy(segment, id.index, context.name)) co_return false;

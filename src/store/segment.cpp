@@ -58,6 +58,7 @@ Status validate_segment(const pb::Segment& segment) {
         fmt::format("segment {:016x} has format version {}, but this release reads versions 1 to {}",
                     segment.id(), segment.format_version(), kStorageFormatVersion));
   }
+  if (is_segment_migrated(segment)) return absl::OkStatus();
   const size_t data_count = segment.data_chunk_count();
   if (data_count == 0 || data_count > std::min(kMaxDataCount, get_chunk_count(segment)) ||
       get_parity_count(segment) > kMaxParityCount) {

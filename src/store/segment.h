@@ -56,6 +56,9 @@ inline bool is_segment_empty(const pb::Segment& segment) {
   return segment.state() == pb::Segment::CLOSED && segment.chunk_size() == 0;
 }
 
+// True if the segment's data is in the object store. It then has no holders, and its chunks are orphans.
+inline bool is_segment_migrated(const pb::Segment& segment) { return segment.object_size() > 0; }
+
 // The size that each chunk is known to have reached, also while the segment is open.
 uint64_t get_min_chunk_size(const pb::Segment& segment);
 void set_acknowledged_size(pb::Segment& segment, uint64_t size);

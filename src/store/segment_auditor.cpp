@@ -256,6 +256,7 @@ Task<StatusOr<std::vector<SegmentAuditor::AuditedSegment>>> SegmentAuditor::scan
     CO_ASSIGN_OR_RETURN(std::vector<SegmentEntry> entries,
                         co_await scan_segments(catalog_, rank * range_size, last_id));
     for (SegmentEntry& entry : entries) {
+      if (is_segment_migrated(entry.segment)) continue;
       ChunkReports reports(get_chunk_count(entry.segment));
       CopyReports copy_reports(entry.segment.copies_size());
       segments.push_back({std::move(entry), std::move(reports), std::move(copy_reports)});

@@ -35,6 +35,10 @@ Task<Status> put_empty_segment(Catalog& catalog, pb::Segment segment) {
   return catalog.put_entry({make_key(segment.id()), kDeletionVersion, segment.SerializeAsString()});
 }
 
+Task<Status> put_migrated_segment(Catalog& catalog, const pb::Segment& segment) {
+  return catalog.put_entry({make_key(segment.id()), kDeletionVersion - 1, segment.SerializeAsString()});
+}
+
 Task<Status> put_rebuilt_segment(Catalog& catalog, const pb::Segment& segment) {
   return catalog.put_entry({make_key(segment.id()), 0, segment.SerializeAsString()});
 }

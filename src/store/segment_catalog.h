@@ -17,6 +17,8 @@ struct SegmentEntry {
 Task<Status> put_segment(Catalog& catalog, const SegmentEntry& entry);
 // Stores `segment` as closed, with a size of 0 and in place of any concurrent update.
 Task<Status> put_empty_segment(Catalog& catalog, pb::Segment segment);
+// Stores the migrated `segment` in place of any concurrent update but a deletion.
+Task<Status> put_migrated_segment(Catalog& catalog, const pb::Segment& segment);
 // Stores `segment` with a lower version than any other entry has.
 Task<Status> put_rebuilt_segment(Catalog& catalog, const pb::Segment& segment);
 Task<Status> delete_segment(Catalog& catalog, uint64_t segment_id, Timestamp now);
