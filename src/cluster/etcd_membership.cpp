@@ -12,6 +12,7 @@ namespace {
 constexpr char kPrefix[] = "/callcap/v1/";
 constexpr char kNodePrefix[] = "/callcap/v1/nodes/";
 constexpr char kShardMapKey[] = "/callcap/v1/shard-map";
+constexpr char kMaintenanceKey[] = "/callcap/v1/maintenance";
 constexpr char kCachePath[] = "cluster/state";
 constexpr uint32_t kCacheFormatVersion = 1;
 
@@ -111,6 +112,12 @@ Task<Status> EtcdMembership::update_shard_map(pb::ShardMap shard_map) {
   co_return co_await put_value(kShardMapKey, shard_map.SerializeAsString());
 }
 
+Task<Status> EtcdMembership::update_maintenance(pb::MaintenanceSchedule schedule) {
+  update_view();
+  CO_RETURN_IF_ERROR(check_next_epoch(view_->get_state().maintenance(), schedule));
+  co_return co_await put_value(kMaintenanceKey, schedule.SerializeAsString());
+}
+
 Task<Status> EtcdMembership::decommission_node(std::string name, bool is_destroyed) {
   update_view();
   const pb::NodeInfo* node = view_->find_node(name);
@@ -183,6 +190,7 @@ void EtcdMembership::update_view() {
   view_update_time_ = kMaxTimestamp;
   pb::ClusterState state;
   *state.mutable_shard_map() = view_->get_shard_map();
+  *state.mutable_maintenance() = view_->get_state().maintenance();
   std::map<std::string, pb::NodeInfo> nodes;
   for (const pb::NodeInfo& node : view_->get_nodes()) nodes[node.name()] = node;
   for (const std::string& key : std::exchange(changed_keys_, {})) {
@@ -195,6 +203,9 @@ void EtcdMembership::update_view() {
         continue;
       if (is_new_index) local_node_.set_index_restart_time(shard_map.created_at());
       *state.mutable_shard_map() = std::move(shard_map);
+    } else if (pb::MaintenanceSchedule schedule;
+               key == kMaintenanceKey && entry.revision != 0 && schedule.ParseFromString(entry.value)) {
+      *state.mutable_maintenance() = std::move(schedule);
     } else if (pb::NodeInfo node;
                key.starts_with(kNodePrefix) && entry.revision != 0 && node.ParseFromString(entry.value)) {
       pb::NodeInfo& known = nodes[node.name()];

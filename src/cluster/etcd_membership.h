@@ -32,6 +32,7 @@ class EtcdMembership : public Membership {
   std::shared_ptr<const ClusterView> get_view() const override { return view_; }
   void register_node(pb::NodeInfo node) override;
   Task<Status> update_shard_map(pb::ShardMap shard_map) override;
+  Task<Status> update_maintenance(pb::MaintenanceSchedule schedule) override;
   Task<Status> decommission_node(std::string name, bool is_destroyed = false) override;
   bool is_view_current() const override { return get_connection_status().ok(); }
   bool is_new_node() const override { return is_new_node_; }

@@ -12,6 +12,14 @@ Task<Status> LocalMembership::update_shard_map(pb::ShardMap shard_map) {
   co_return absl::OkStatus();
 }
 
+Task<Status> LocalMembership::update_maintenance(pb::MaintenanceSchedule schedule) {
+  pb::ClusterState state = view_->get_state();
+  CO_RETURN_IF_ERROR(check_next_epoch(state.maintenance(), schedule));
+  *state.mutable_maintenance() = std::move(schedule);
+  view_ = std::make_shared<ClusterView>(std::move(state));
+  co_return absl::OkStatus();
+}
+
 Task<Status> LocalMembership::decommission_node(std::string name, bool is_destroyed) {
   const pb::NodeInfo* stored = view_->find_node(name);
   if (!stored) co_return make_unknown_node_error(name);

@@ -22,6 +22,8 @@ class Membership {
   // Sets NodeInfo::is_decommissioned and ends the node's ownership of its addresses. `is_destroyed` sets
   // that field of NodeInfo.
   virtual Task<Status> decommission_node(std::string name, bool is_destroyed = false) = 0;
+  // Stores `schedule` if the stored epoch is schedule.epoch() - 1. Otherwise returns Aborted.
+  virtual Task<Status> update_maintenance(pb::MaintenanceSchedule schedule) = 0;
   // False while the view cannot follow etcd.
   virtual bool is_view_current() const { return true; }
   // True only if this process made the first registration of its node.
@@ -29,6 +31,7 @@ class Membership {
 
  protected:
   static Status check_next_epoch(const pb::ShardMap& stored, const pb::ShardMap& next);
+  static Status check_next_epoch(const pb::MaintenanceSchedule& stored, const pb::MaintenanceSchedule& next);
   static Status make_unknown_node_error(std::string_view name);
 };
 

@@ -79,6 +79,7 @@ class MirrorRole final : public Role {
     add_metric(status, "mirror_log_bytes", "Size of the mirrored capture logs.", get_total_size());
     add_metric(status, "mirror_takeovers_total", "Mirrored logs published for their owner.", takeover_count_);
     for (const auto& [session_id, copy] : copies_) {
+      if (!copy.is_closed || copy.is_publishing) status.add_mirrored_nodes(copy.owner);
       if (!copy.is_publishing) continue;
       raise_alert(status, "publish_lag",
                   fmt::format("the mirrored packets of {} are not yet stored and indexed", copy.owner));

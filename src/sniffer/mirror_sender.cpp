@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "fragment/fragment.h"
+#include "cluster/maintenance.h"
 #include "sniffer/mirror_placement.h"
 #include "sniffer/rpc_methods.h"
 
@@ -52,7 +53,7 @@ bool MirrorSender::is_slow(const Session& session) const {
 }
 
 bool MirrorSender::must_be_replaced(const Session& session) const {
-  return is_slow(session) ||
+  return is_slow(session) || is_in_maintenance(context_, session.node) ||
          !context_.membership.get_view()->get_store_pool(context_.name).contains_node(session.node);
 }
 
@@ -199,7 +200,8 @@ std::optional<std::string> MirrorSender::choose_mirror() const {
   const Timestamp now = context_.loop.get_monotonic_time();
   return *std::ranges::min_element(candidates, {}, [&](const std::string& node) {
     const auto penalty = penalty_ends_.find(node);
-    return penalty == penalty_ends_.end() ? now : std::max(penalty->second, now);
+    return std::pair(is_in_maintenance(context_, node),
+                     penalty == penalty_ends_.end() ? now : std::max(penalty->second, now));
   });
 }
 

@@ -50,6 +50,10 @@ class CachedMembership : public Membership {
     if (!cluster_.can_reach_etcd(address_)) co_return absl::UnavailableError("etcd is unreachable");
     co_return co_await cluster_.get_membership().update_shard_map(std::move(shard_map));
   }
+  Task<Status> update_maintenance(pb::MaintenanceSchedule schedule) override {
+    if (!cluster_.can_reach_etcd(address_)) co_return absl::UnavailableError("etcd is unreachable");
+    co_return co_await cluster_.get_membership().update_maintenance(std::move(schedule));
+  }
   Task<Status> decommission_node(std::string name, bool is_destroyed) override {
     return cluster_.get_membership().decommission_node(std::move(name), is_destroyed);
   }
