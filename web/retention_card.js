@@ -20,7 +20,8 @@ export function createRetentionCard({id, is_kept: isKept}, reloadPage) {
    */
   async function modifyCall(method, suffix, action) {
     try {
-      await requestResource(getCallPath(id) + suffix, {method, signal: getSignInSignal()});
+      const {json} = await requestResource(getCallPath(id) + suffix, {method, signal: getSignInSignal()});
+      if (json.warnings?.length) alert([json.message, ...json.warnings].join('\n\nWarning: '));
     } catch (error) {
       if (error instanceof ApiError && error.body.error === 'call_is_kept') keptLabel.hidden = false;
       throw describeActionError(`${action} ${id}`, error);

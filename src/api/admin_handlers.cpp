@@ -1,10 +1,12 @@
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <nlohmann/json.hpp>
 
 #include "api/audit_log.h"
 #include "api/call_retention.h"
 #include "api/handlers.h"
+#include "api/related_calls.h"
 
 namespace callcap {
 namespace {
@@ -30,6 +32,23 @@ ApiResult refuse_deletion(const ApiRequest& request, const std::string& id) {
   return make_json_response({{"error", "call_is_kept"}, {"message", message}}, 409);
 }
 
+HttpResponse confirm_deletion(const std::string& id, const DeletionRemainder& remainder) {
+  std::vector<std::string> warnings;
+  if (!remainder.call_ids.empty()) {
+    warnings.push_back(fmt::format("these related calls may be parts of it, and are NOT deleted: {}",
+                                   fmt::join(remainder.call_ids, ", ")));
+  }
+  if (remainder.may_have_later_part) {
+    warnings.emplace_back(
+        "it may have continued during a gap. If a later part is captured, that is listed under the same "
+        "Call-ID, and must be deleted too");
+  }
+  return make_json_response({{"message", fmt::format("call {} is deleted", id)},
+                             {"warnings", warnings},
+                             {"remaining_calls", remainder.call_ids},
+                             {"may_have_later_part", remainder.may_have_later_part}});
+}
+
 }  // namespace
 
 ApiResult keep_call(const ApiRequest& request, pb::Manifest manifest) {
@@ -44,6 +63,8 @@ ApiResult delete_call(const ApiRequest& request, pb::Manifest manifest) {
   ApiBackend& backend = request.backend;
   ASSIGN_OR_RETURN(const bool includes_kept, request.http.get_flag("include_kept"));
   if (manifest.is_kept() && !includes_kept) return refuse_deletion(request, manifest.id());
+  ASSIGN_OR_RETURN(const DeletionRemainder remainder,
+                   backend.run_on_loop([&] { return find_deletion_remainder(backend.index, manifest); }));
   RETURN_IF_ERROR(request.write_audit_entry("delete", manifest.id() + (manifest.is_kept() ? " kept" : "")));
   const Status status = backend.run_on_loop([&] {
     return includes_kept ? backend.index.delete_call(manifest)
@@ -51,7 +72,7 @@ ApiResult delete_call(const ApiRequest& request, pb::Manifest manifest) {
   });
   if (!includes_kept && absl::IsFailedPrecondition(status)) return refuse_deletion(request, manifest.id());
   RETURN_IF_ERROR(to_unavailable(status));
-  return make_confirmation(fmt::format("call {} is deleted", manifest.id()));
+  return confirm_deletion(manifest.id(), remainder);
 }
 
 ApiResult get_identity(const ApiRequest& request) {

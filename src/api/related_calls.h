@@ -2,8 +2,17 @@
 
 #include "api/handlers.h"
 
-// Puts the packets of a call's `related_calls` in one file with its own.
+// Finds the calls in a manifest's `related_calls`, and puts their packets in one file with its own.
 namespace callcap {
+
+// What the deletion of a call leaves in the index, although it may be a part of that call.
+struct DeletionRemainder {
+  std::vector<std::string> call_ids;  // The manifest ids of its related calls.
+  bool may_have_later_part = false;   // The call can have continued beyond its capture.
+};
+
+// Call it before the deletion, so that a failure deletes nothing.
+Task<StatusOr<DeletionRemainder>> find_deletion_remainder(IndexClient& index, pb::Manifest manifest);
 
 struct RelatedCalls {
   std::vector<pb::Manifest> manifests;

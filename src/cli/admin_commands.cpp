@@ -10,8 +10,11 @@ namespace {
 
 StatusOr<int> send_modification(const ApiClient& client, const std::string& method,
                                 const std::string& target) {
-  return handle_response(client.send_request(method, target),
-                         [](const Json& body) { fmt::print("{}\n", get_text(body, "message")); });
+  return handle_response(client.send_request(method, target), [](const Json& body) {
+    fmt::print("{}\n", get_text(body, "message"));
+    for (const std::string& warning : body.value("warnings", std::vector<std::string>()))
+      fmt::print(stderr, "WARNING: {}\n", warning);
+  });
 }
 
 void add_keep_and_delete_commands(CommandLine& command_line) {

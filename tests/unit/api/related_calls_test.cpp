@@ -54,6 +54,47 @@ TEST_F(RelatedCallsTest, DeletedCallIsNotReplacedByALaterOneWithItsLeg) {
   EXPECT_EQ(parse_pcapng(send_request("GET", target).body).packets.size(), packet_count);
 }
 
+class CallPartsTest : public RelatedCallsTest {
+ protected:
+  // Calls 1 to 3 may be one call. Call 4 is known to be another one, and call 5 may continue a deleted one.
+  CallPartsTest() {
+    for (uint64_t number = 2; number <= 5; ++number) add_numbered_call(number, "a", 1);
+    relate_call("a", 1);
+    index.calls[0].mutable_related_calls(0)->set_evidence("same_identifiers");
+    for (const size_t call_index : {1, 2, 3, 4}) {
+      index.calls[call_index].set_start(index.calls[0].start() + call_index * kHour);
+      if (call_index != 3) *index.calls[call_index].mutable_related_calls() = index.calls[0].related_calls();
+    }
+  }
+};
+
+TEST_F(CallPartsTest, FileHasAllParts) {
+  EXPECT_EQ(parse_pcapng(send_request("GET", target).body).packets.size(), 3 * packet_count);
+}
+
+TEST_F(CallPartsTest, DeletionNamesTheOtherParts) {
+  const Json answer = request_json("/v1/calls/call2", 200, "DELETE");
+  EXPECT_EQ(answer["remaining_calls"], Json({"call1", "call3"}));
+  EXPECT_THAT(answer["warnings"][0].get<std::string>(), HasSubstr("NOT deleted: call1, call3"));
+  EXPECT_EQ(request_json("/v1/calls/call4", 200, "DELETE")["warnings"], Json::array());
+}
+
+TEST_F(RelatedCallsTest, DeletionNamesAnUnlinkedLegThatStillExists) {
+  add_numbered_call(2, "b", 2);
+  relate_call("b", 2);
+  relate_call("deleted", 4);
+  EXPECT_EQ(request_json("/v1/calls/call1", 200, "DELETE")["remaining_calls"], Json::array({"call2"}));
+}
+
+TEST_F(RelatedCallsTest, DeletionStatesThatACallWithoutAnEndCanContinue) {
+  add_numbered_call(2, "b", 2);
+  for (pb::Manifest& call : index.calls) call.add_gaps()->mutable_range()->set_end(call.end() + kMinute);
+  index.calls[0].set_end_reason("capture_lost");
+  index.calls[1].set_end_reason("bye");
+  EXPECT_EQ(request_json("/v1/calls/call1", 200, "DELETE")["may_have_later_part"], true);
+  EXPECT_EQ(request_json("/v1/calls/call2", 200, "DELETE")["may_have_later_part"], false);
+}
+
 TEST_F(RelatedCallsTest, UnsealedRelatedCallNeedsAProvisionalFile) {
   add_numbered_call(2, "b", 2);
   relate_call("b", 2);
