@@ -56,4 +56,13 @@ publishes its state again after each later attempt. A record has 3 more bytes, a
 Two of about 60 fixed simulation plans with proxy faults then failed with `deleted_call_returned`: the call was split, and the deletion erased one part.
 In one, a retry followed its challenge by 17 ms while a full ring reported a loss. A retry within 0.5 s now joins despite a loss. In the other, a
 B2BUA missed the answer of its incoming leg, while a gateway saw the child leg throughout. A child that spans the outage now joins the two instances.
-The checker is unchanged, so a plan that splits a call without such evidence and deletes it still fails. The remaining part lists the deleted one in `related_calls`.
+
+Seed 113993 has no such evidence: only one proxy saw the call, and an outage of 6.5 s lies between its INVITE and its BYE. That is the first row of the table above.
+
+| Option | Result |
+|---|---|
+| Erase all undecided parts | Rejected: in the other execution, that erases another call irreversibly |
+| Refuse without a flag | Rejected: it cannot cover a part that begins after the deletion |
+| Erase the named part, and name the others in the answer | Chosen. The answer also says if a call without a BYE can have continued during a gap |
+
+The simulation's client deletes the parts that an answer announces. Any other part is still `deleted_call_returned`.

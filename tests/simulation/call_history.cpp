@@ -150,7 +150,22 @@ Task<> CallHistory::delete_call(SimulatedClient client) {
   if (!sealed_manifest_ || deletion_ == Progress::kConfirmed || may_have_expired()) co_return;
   spdlog::info("simulation: deleting call {} on {}", index_, client.get_node());
   deletion_ = Progress::kRequested;
-  if ((co_await client.delete_call(*sealed_manifest_)).ok()) deletion_ = Progress::kConfirmed;
+  const StatusOr<DeletionRemainder> remainder = co_await client.delete_call(*sealed_manifest_);
+  if (!remainder.ok()) co_return;
+  deletion_ = Progress::kConfirmed;
+  announced_parts_.add_deletion(*sealed_manifest_, *remainder);
+}
+
+// Does what a user does with a part that the answer to a deletion has announced.
+Task<Status> CallHistory::delete_remaining_part(Request request, pb::Manifest manifest) {
+  if (!announced_parts_.has_part(manifest) || !is_affected(faults_.get_fault_windows()))
+    co_return make_violation("deleted_call_returned", manifest.id());
+  report_.count_path("remaining part of a deleted call");
+  if (manifest.state() == pb::Manifest::NOT_YET_SEALED) co_return absl::OkStatus();
+  const StatusOr<DeletionRemainder> remainder = co_await request.client.delete_call(manifest);
+  if (!remainder.ok()) co_return check_failure(request, "deletion_failure", remainder.status());
+  announced_parts_.add_deletion(manifest, *remainder);
+  co_return absl::OkStatus();
 }
 
 Task<> CallHistory::keep_call(SimulatedClient client) {
@@ -247,7 +262,7 @@ Task<Status> CallHistory::check_answer(Request request) {
   }
   if (!manifest) co_return check_not_found(request, answer->not_found_json);
   report_.count_path(fmt::format("answer: {}", get_state_name(manifest->state())));
-  if (deletion_ == Progress::kConfirmed) co_return make_violation("deleted_call_returned", manifest->id());
+  if (deletion_ == Progress::kConfirmed) co_return co_await delete_remaining_part(request, *manifest);
   was_found_ = true;
   if (!first_found_time_ && !has_uncertain_owner(*manifest)) first_found_time_ = system_.get_time();
   // A leg that was sealed by itself stays sealed when late records link it to a shed call.

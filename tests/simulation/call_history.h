@@ -1,6 +1,7 @@
 #pragma once
 
 #include "checker/call_checker.h"
+#include "simulation/announced_parts.h"
 #include "simulation/fault_history.h"
 #include "simulation/simulated_client.h"
 
@@ -52,6 +53,7 @@ class CallHistory {
   Task<Status> check_answer(Request request);
   Task<Status> check_sealed_answer(Request request, pb::Manifest manifest);
   Task<Status> check_other_legs(Request request, const pb::Manifest* manifest);
+  Task<Status> delete_remaining_part(Request request, pb::Manifest manifest);
   bool has_uncertain_owner(const pb::Manifest& manifest) const;
   Task<Status> identify_owners(Request request, const std::vector<pb::Manifest>& manifests);
   bool is_other_call(const pb::Manifest& manifest) const;
@@ -86,6 +88,7 @@ class CallHistory {
   std::map<std::string, uint64_t> dump_hashes_;  // By revision.
   std::vector<uint64_t> packet_hashes_;          // Of the last dump, sorted.
   Progress deletion_ = Progress::kNone;
+  AnnouncedParts announced_parts_;
   Progress keeping_ = Progress::kNone;
   std::optional<Timestamp> first_found_time_;
   bool was_found_ = false;           // Also in a manifest with an uncertain owner.

@@ -35,8 +35,12 @@ Task<Status> handle_keep(NodeContext& context, NodeRoles& roles, pb::Manifest ma
                             std::move(manifest));
 }
 
-Task<Status> handle_deletion(NodeContext& /*context*/, NodeRoles& roles, pb::Manifest manifest) {
-  return roles.get_index_client().delete_call(std::move(manifest));
+Task<StatusOr<DeletionRemainder>> handle_deletion(NodeContext& /*context*/, NodeRoles& roles,
+                                                  pb::Manifest manifest) {
+  CO_ASSIGN_OR_RETURN(DeletionRemainder remainder,
+                      co_await find_deletion_remainder(roles.get_index_client(), manifest));
+  CO_RETURN_IF_ERROR(co_await roles.get_index_client().delete_call(std::move(manifest)));
+  co_return remainder;
 }
 
 template <typename Result>
@@ -72,7 +76,7 @@ Task<Status> SimulatedClient::keep_call(pb::Manifest manifest) {
   return run_request(handle_keep, std::move(manifest));
 }
 
-Task<Status> SimulatedClient::delete_call(pb::Manifest manifest) {
+Task<StatusOr<DeletionRemainder>> SimulatedClient::delete_call(pb::Manifest manifest) {
   return run_request(handle_deletion, std::move(manifest));
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "api/related_calls.h"
 #include "simulation/simulated_system.h"
 
 namespace callcap {
@@ -20,7 +21,7 @@ class SimulatedClient {
   Task<StatusOr<LookupAnswer>> look_up_call(std::string identifier);
   Task<StatusOr<std::string>> fetch_dump(pb::Manifest manifest);
   Task<Status> keep_call(pb::Manifest manifest);
-  Task<Status> delete_call(pb::Manifest manifest);
+  Task<StatusOr<DeletionRemainder>> delete_call(pb::Manifest manifest);
 
  private:
   template <typename Result, typename Argument>
