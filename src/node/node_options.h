@@ -19,6 +19,9 @@ struct NodeOptions {
   bool is_index = false;
   std::filesystem::path credentials_directory;
   std::filesystem::path data_directory;
+  // One per disk. If empty, the chunks are in `data_directory`.
+  std::vector<std::filesystem::path> store_directories;
+  size_t repair_rate = 0;  // Received bytes per second and disk. 0 selects the default for the node's roles.
   std::vector<EtcdUrl> etcd_urls;
   bool is_standalone = false;
   Endpoint rpc_endpoint;
