@@ -34,9 +34,16 @@ struct SearchQuery {
   std::string page_token;
 };
 
+// The index shards without a quorum. A page lacks the calls that have a leg in one of them.
+struct MissingSearchPart {
+  std::vector<size_t> shards;
+  std::string message;  // For users. It has the share of the index, and the replicas that did not count.
+};
+
 struct SearchPage {
   std::vector<CallSummary> calls;  // Newest first.
   std::string next_page_token;     // Empty on the last page.
+  std::optional<MissingSearchPart> missing_part;
 };
 
 struct NodeCoverage {
