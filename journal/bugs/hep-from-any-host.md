@@ -7,6 +7,7 @@
 - Fix: It reads HEP only from loopback, from the cluster's nodes and from `hep-sender`. Accepting any sender that is an end of the
   copied message would need no option, but that sender could still join a call through `X-CID`, or through a node that does not
   know the call.
+- An unlisted sender raises `hep_unlisted_sender`, because a log line left its calls missing unnoticed.
 - Test: `TransportTest.HepOfAnUnlistedHostIsIgnored`
 - Cost: SIP servers that run no node must be listed in `hep-sender` before the upgrade. A sender that forges a listed source
   address is not detected.

@@ -9,9 +9,9 @@ SIP was missing with no gap.
 session counted for 32 s after the node's start.
 
 **Fix.** An adopted relay session counts. A loss before the incoming INVITE cannot hide the outgoing one. After a loss, an ACK
-without an earlier response to the caller reveals the caller's side. With `topos`, the caller's side still has no gap in those 32
-s, because a B2BUA whose incoming INVITE was missed sends the same.
+without an earlier response to the caller reveals the caller's side. With `topos`, a B2BUA whose incoming INVITE was missed sends
+the same, and gets the gap too, because it lacks that INVITE.
 
-**Test.** `TopologyHidingTest`, in which `CallerBehindRemovedViasHasNoGapAfterALoss` is the expected failure.
+**Test.** `TopologyHidingTest`.
 
 **Cost.** None measured.

@@ -1,6 +1,6 @@
 # A transaction over TLS of which HEP copies nothing has no gap
 
-Found by the signaling fixer, a model. Open.
+Found by the signaling fixer, a model.
 
 **Symptom.** A sender omits or drops the copies of a whole transaction, as while it reconnects. The dump lacks it without a gap, unless a proxy forwards
 it on a visible hop; see [partial-hep-no-gap](partial-hep-no-gap.md).
@@ -10,6 +10,7 @@ it on a visible hop; see [partial-hep-no-gap](partial-hep-no-gap.md).
 1. The gateway also sends an INFO, and both its copies are dropped. The dump needs a gap.
 2. It sends none. The dump is complete, and must have no gap.
 
-TLS records cannot decide, because other calls and keep-alives share the connection. Nor can a skipped CSeq, which RFC 3261, section 12.2.2, allows.
+**Fix.** TLS records decide, although other calls share the connection: a record that is larger than a keep-alive and has no copy gives a gap to every call between its
+hosts. The two executions stay equal on a TLS port that is not captured.
 
-**Test.** `test_transaction_without_any_copy_gives_a_gap`, an expected failure.
+**Test.** `test_transaction_without_any_copy_gives_a_gap`.

@@ -170,6 +170,21 @@ groups:
         for: 15m
         labels: {severity: warning, kind: duplicate_address}
         annotations: {summary: "{{ $labels.instance }} has an address that another node of its site has registered."}
+      - alert: CallcapHepLate
+        expr: callcap_alert{kind="hep_late"} == 1
+        for: 1m
+        labels: {severity: critical, kind: hep_late}
+        annotations: {summary: "{{ $labels.instance }} gets HEP copies that are late or have a wrong timestamp."}
+      - alert: CallcapHepUnlistedSender
+        expr: callcap_alert{kind="hep_unlisted_sender"} == 1
+        for: 1m
+        labels: {severity: critical, kind: hep_unlisted_sender}
+        annotations: {summary: "{{ $labels.instance }} ignores HEP from a host that is not in hep-sender."}
+      - alert: CallcapUnboundRtp
+        expr: callcap_alert{kind="unbound_rtp"} == 1
+        for: 15m
+        labels: {severity: warning, kind: unbound_rtp}
+        annotations: {summary: "{{ $labels.instance }} sends RTP that no captured signaling names."}
       - alert: CallcapPacketsUnaccounted
         expr: callcap_alert{kind="packets_unaccounted"} == 1
         for: 1m

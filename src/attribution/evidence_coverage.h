@@ -7,7 +7,7 @@
 #include <string>
 
 #include "attribution/binding_table.h"
-#include "attribution/loss_history.h"
+#include "base/loss_history.h"
 #include "proto/peer.pb.h"
 
 namespace callcap {

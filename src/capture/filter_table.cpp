@@ -28,6 +28,11 @@ FilterTable::FilterTable(hook::SharedState& state) : state_(state) {
     has_stale_shed_filters_ |= std::ranges::any_of(bucket, &hook::ShedEntry::stream_hash);
 }
 
+void FilterTable::set_sip_tls_ports(std::span<const uint16_t> ports) {
+  for (size_t index = 0; index < hook::kMaxSipTlsPortCount; ++index)
+    state_.sip_tls_ports[index] = index < ports.size() ? htons(ports[index]) : 0;
+}
+
 void FilterTable::set_excluded_tcp_ports(std::span<const uint16_t> ports) {
   Bytes bitmap(sizeof(state_.excluded_tcp_ports));
   for (const uint16_t port : ports) bitmap[port / 8] |= 1 << port % 8;

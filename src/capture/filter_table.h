@@ -17,6 +17,8 @@ class FilterTable {
   // `state` must outlive the object.
   explicit FilterTable(hook::SharedState& state);
 
+  // Takes at most hook::kMaxSipTlsPortCount ports.
+  void set_sip_tls_ports(std::span<const uint16_t> ports);
   void set_excluded_tcp_ports(std::span<const uint16_t> ports);
   // Call it after this release's program is attached.
   void set_hep_endpoint(const Endpoint& endpoint, uint64_t now_ns);

@@ -35,6 +35,7 @@ class KernelSource final : public PacketSource {
         start_time_(to_timestamp(position_.watermark_ns)) {}
 
   Status start_capture(const KernelSourceOptions& options) {
+    filters_.set_sip_tls_ports(options.sip_tls_ports);
     filters_.set_excluded_tcp_ports(options.excluded_tcp_ports);
     filters_.set_mirrored_addresses(options.mirrored_addresses);
     for (size_t index = 0; index < buffers_.size(); ++index) {

@@ -33,6 +33,7 @@ struct KernelSourceOptions {
   // The ports of callcap's own RPC, HTTP and etcd traffic. TCP to or from them is neither scanned nor copied,
   // unless a segment starts with a SIP request: a SIP client can choose any source port.
   std::vector<uint16_t> excluded_tcp_ports;
+  std::vector<uint16_t> sip_tls_ports;  // See SipInputOptions.
   // The endpoint of this process's HEP listener, which must be open already.
   std::optional<Endpoint> hep_endpoint;
   // True if the node has run before, so that its interfaces may have carried traffic that no rings record.

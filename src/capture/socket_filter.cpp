@@ -12,7 +12,7 @@ namespace {
 
 using Program = std::vector<sock_filter>;
 
-constexpr uint16_t kSipPort = 5060;
+constexpr uint16_t kSipPorts[] = {5060, 5061};
 
 Program concatenate_programs(std::initializer_list<Program> parts) {
   Program program;
@@ -62,28 +62,35 @@ Program filter_excluded_segment() {
   });
 }
 
-Program filter_tcp(size_t ring, std::span<const uint16_t> excluded_ports) {
-  const Program sip_branch = make_branch(BPF_JEQ, kSipPort, return_verdict(ring == hook::kSignalingRing));
-  Program program = concatenate_programs(
-      {load_indexed_field(BPF_H, 0), sip_branch, load_indexed_field(BPF_H, 2), sip_branch});
+Program filter_tcp(size_t ring, const TcpPorts& ports) {
+  Program program;
+  for (const int port_offset : {0, 2}) {
+    program = concatenate_programs({program, load_indexed_field(BPF_H, port_offset)});
+    for (const std::span<const uint16_t> sip_ports :
+         {std::span<const uint16_t>(kSipPorts), std::span(ports.sip_tls)}) {
+      for (const uint16_t port : sip_ports)
+        program = concatenate_programs(
+            {program, make_branch(BPF_JEQ, port, return_verdict(ring == hook::kSignalingRing))});
+    }
+  }
   if (ring != hook::kUnmatchedRing) return concatenate_programs({program, return_verdict(false)});
   // An excluded port skips the remaining comparisons and the verdict.
   Program comparisons = return_verdict(true);
   for (const int port_offset : {0, 2}) {
-    for (const uint16_t port : excluded_ports) comparisons = make_branch(BPF_JEQ, port, comparisons, false);
+    for (const uint16_t port : ports.excluded) comparisons = make_branch(BPF_JEQ, port, comparisons, false);
     comparisons = concatenate_programs({load_indexed_field(BPF_H, port_offset), comparisons});
   }
   return concatenate_programs({program, comparisons, filter_excluded_segment()});
 }
 
 // The accumulator has the IP protocol, and the index register the offset of the transport header.
-Program filter_transport(size_t ring, std::span<const uint16_t> excluded_tcp_ports) {
+Program filter_transport(size_t ring, const TcpPorts& tcp_ports) {
   const Program rtp_branch =
       concatenate_programs({load_indexed_field(BPF_B, 8), make_instruction(BPF_ALU | BPF_RSH, 6),
                             make_branch(BPF_JEQ, 2, return_verdict(ring == hook::kMediaRing))});
   const Program udp_branch =
       concatenate_programs({load_indexed_field(BPF_H, 4), make_branch(BPF_JGT, 8, rtp_branch)});
-  return concatenate_programs({make_branch(BPF_JEQ, IPPROTO_TCP, filter_tcp(ring, excluded_tcp_ports)),
+  return concatenate_programs({make_branch(BPF_JEQ, IPPROTO_TCP, filter_tcp(ring, tcp_ports)),
                                make_branch(BPF_JEQ, IPPROTO_UDP, udp_branch),
                                return_verdict(ring == hook::kSignalingRing)});
 }
@@ -104,7 +111,7 @@ Program filter_links(std::span<const Link> links) {
 }  // namespace
 
 std::vector<sock_filter> build_socket_filter(size_t ring, std::span<const Link> links,
-                                             std::span<const uint16_t> excluded_tcp_ports) {
+                                             const TcpPorts& tcp_ports) {
   constexpr uint32_t kIpv4FragmentBits = 0x3fff;
   const Program default_verdict = return_verdict(ring == hook::kSignalingRing);
   // Both leave the IP protocol in memory word 0, and the size of the IP header in the accumulator.
@@ -115,7 +122,7 @@ std::vector<sock_filter> build_socket_filter(size_t ring, std::span<const Link> 
   const Program ipv6_header = concatenate_programs(
       {load_indexed_field(BPF_B, 6), make_instruction(BPF_ST), make_instruction(BPF_LD, 40)});
   const Program transport = concatenate_programs(
-      {add_to_index_register(), make_instruction(BPF_MEM), filter_transport(ring, excluded_tcp_ports)});
+      {add_to_index_register(), make_instruction(BPF_MEM), filter_transport(ring, tcp_ports)});
   const Program skip_ethernet = make_instruction(BPF_LDX, ETH_HLEN);
   return concatenate_programs(
       {filter_links(links), load_metadata(SKF_AD_HATYPE), make_branch(BPF_JEQ, ARPHRD_ETHER, skip_ethernet),

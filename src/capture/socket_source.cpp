@@ -48,7 +48,7 @@ class SocketSource final : public PacketSource {
  public:
   explicit SocketSource(const KernelSourceOptions& options)
       : clock_offset_(options.clock_offset),
-        excluded_tcp_ports_(options.excluded_tcp_ports),
+        tcp_ports_{options.excluded_tcp_ports, options.sip_tls_ports},
         namespace_path_(options.network_namespace),
         converter_(sample_clocks()),
         xdp_(options, get_time()) {}
@@ -69,7 +69,7 @@ class SocketSource final : public PacketSource {
     const RingSizes sizes = {options.signaling_ring_size, options.unmatched_ring_size,
                              options.media_ring_size};
     for (size_t ring = 0; ring < rings_.size(); ++ring) {
-      std::vector<sock_filter> filter = build_socket_filter(ring, links_, excluded_tcp_ports_);
+      std::vector<sock_filter> filter = build_socket_filter(ring, links_, tcp_ports_);
       ASSIGN_OR_RETURN(rings_[ring], SocketRing::open_ring(sizes[ring], filter));
     }
     start_time_ = watermark_ = previous_poll_time_ = get_time();
@@ -157,7 +157,7 @@ class SocketSource final : public PacketSource {
     spdlog::warn("a captured interface was removed or re-created; {} of {} exist", links.size(),
                  interfaces_.size());
     for (size_t ring = 0; ring < rings_.size(); ++ring) {
-      std::vector<sock_filter> filter = build_socket_filter(ring, links, excluded_tcp_ports_);
+      std::vector<sock_filter> filter = build_socket_filter(ring, links, tcp_ports_);
       if (!rings_[ring].replace_filter(filter).ok()) return false;
     }
     links_ = std::move(links);
@@ -226,7 +226,7 @@ class SocketSource final : public PacketSource {
   }
 
   Duration clock_offset_;
-  std::vector<uint16_t> excluded_tcp_ports_;
+  TcpPorts tcp_ports_;
   std::filesystem::path namespace_path_;
   uint64_t namespace_id_ = get_namespace_id(namespace_path_);
   WallClockConverter converter_;

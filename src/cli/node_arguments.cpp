@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
+#include "capture/bpf/abi.h"
 #include "cli/config_file.h"
 #include "cli/option_types.h"
 #include "cluster/credentials.h"
@@ -119,6 +120,7 @@ void NodeArguments::add_capture_options() {
       ->type_name("IP:PORT");
   add_list_option(command_, "--hep-sender", hep_senders_, "IP[/LENGTH]",
                   "Host or network outside the cluster whose HEP is read");
+  add_sip_tls_port_option(command_, options_.sniffer.input.sip_tls_ports);
   command_
       .add_option("--bpf-directory", capture.bpf_directory,
                   "Directory for the pinned rings (default: /sys/fs/bpf/callcap/NAME)")
@@ -243,10 +245,14 @@ Status NodeArguments::resolve_capture() {
     return absl::InvalidArgumentError(options_.is_sniffer ? "the sniffer role needs at least one --interface"
                                                           : "--interface needs the sniffer role in --roles");
   }
+  if (const size_t count = options_.sniffer.input.sip_tls_ports.size(); count > hook::kMaxSipTlsPortCount) {
+    return absl::InvalidArgumentError(
+        fmt::format("--sip-tls-port has {} ports, and the limit is {}", count, +hook::kMaxSipTlsPortCount));
+  }
   for (const std::string& text : hep_senders_) {
     const StatusOr<IpPrefix> prefix = parse_ip_prefix(text);
     RETURN_IF_ERROR(add_context(prefix.status(), "--hep-sender"));
-    options_.sniffer.hep_senders.push_back(*prefix);
+    options_.sniffer.input.hep_senders.push_back(*prefix);
   }
   if (!hep_endpoint_.empty()) {
     if (!options_.is_sniffer)

@@ -74,6 +74,14 @@ CLI::Validator make_pattern_validator(const char* pattern, const char* expected_
   return {validate, ""};
 }
 
+void add_sip_tls_port_option(CLI::App& command, std::vector<uint16_t>& ports) {
+  command.add_option("--sip-tls-port", ports, "TCP port besides 5061 on which SIP uses TLS")
+      ->type_name("PORT")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->check(CLI::Range(1, UINT16_MAX).description(""));
+}
+
 void add_linking_options(CLI::App& command, LinkOptions& options) {
   const CLI::Validator header_validator =
       make_pattern_validator(R"([-\w.!%*+`'~]+)", "a header name such as X-Original-Call-ID");

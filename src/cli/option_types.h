@@ -19,6 +19,7 @@ CLI::Option* add_list_option(CLI::App& command, const char* name, std::vector<st
 // Accepts the values that match the regular expression `pattern`, which `expected_form` describes.
 CLI::Validator make_pattern_validator(const char* pattern, const char* expected_form);
 
+void add_sip_tls_port_option(CLI::App& command, std::vector<uint16_t>& ports);
 // Adds --link-header, --parent-header and --call-id-suffix.
 void add_linking_options(CLI::App& command, LinkOptions& options);
 

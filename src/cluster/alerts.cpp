@@ -26,6 +26,9 @@ constexpr AlertKind kAlertKinds[] = {
     // Sniffer.
     {"hook_inactive", kProblem},
     {"duplicate_address", kWarning},
+    {"hep_late", kProblem},
+    {"hep_unlisted_sender", kProblem},
+    {"unbound_rtp", kWarning},
     {"packets_dropped", kWarning},
     {"packets_unaccounted", kProblem},
     {"table_full", kProblem},

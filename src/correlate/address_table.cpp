@@ -187,6 +187,7 @@ std::optional<pb::PeerUpdate> AddressTable::examine_streams(const StreamTable& s
   pb::PeerUpdate update;
   std::vector<UnboundStream> unbound;
   const bool is_renewal_due = now % kRenewalInterval == 0;
+  if (is_renewal_due) unbound_stream_count_ = 0;
   for (uint32_t index = 0; index < streams.get_slot_count(); ++index) {
     const Stream& stream = streams.get_slot(index);
     prefetch_line(&stream.first_time, 16 * sizeof(Stream));
@@ -209,6 +210,12 @@ std::optional<pb::PeerUpdate> AddressTable::examine_streams(const StreamTable& s
     if (port_holder != LegId{} || bindings.find_bindings(stream.get_local_endpoint()).empty())
       unbound.push_back(
           {node_, stream.get_local_endpoint(), stream.get_remote_endpoint(), stream.first_time, port_holder});
+    // A stream that is older than the engine can be of a call whose signaling is older too.
+    unbound_stream_count_ += stream.is_sent && age > kMaxStaleTime && stream.last_time + kSecond > now &&
+                             stream.first_time > first_time_ + kRenewalInterval &&
+                             find_registration(key.source.address, node_, now) &&
+                             stream.ranges.back().verdict.get_kind() == Verdict::Kind::kUnknown &&
+                             bindings.find_bindings(key.source).empty();
   }
   for (const auto& [address, use] : tracker.take_sending_addresses()) {
     if (std::optional<AddressOwner> owner = derive_claim(address, use, Basis::kSendsMedia, now))

@@ -25,6 +25,9 @@ class AddressTable {
   std::optional<pb::PeerUpdate> examine_streams(const StreamTable& streams, const BindingTable& bindings,
                                                 Tracker& tracker, Timestamp now);
 
+  // The RTP streams that this node has been sending without any binding, at the latest count.
+  uint64_t get_unbound_stream_count() const { return unbound_stream_count_; }
+
   // Returns the registered and the claimed addresses, or null if they are unchanged since the previous call.
   std::shared_ptr<const Topology> take_changed_topology();
 
@@ -69,6 +72,7 @@ class AddressTable {
   void add_probes(std::span<const UnboundStream> unbound, Timestamp now, pb::PeerUpdate& update);
 
   std::string node_;
+  uint64_t unbound_stream_count_ = 0;  // Only for statistics, so checkpoints omit it.
   Topology registered_;
   std::map<IpAddress, std::vector<Claim>> claims_;
   // The expiry of a claim must not remove the evidence for which packets of its time were withheld.

@@ -1,6 +1,6 @@
 #include "correlate/discard_history.h"
 
-#include "attribution/loss_history.h"
+#include "base/loss_history.h"
 
 namespace callcap {
 

@@ -27,7 +27,7 @@ void serialize_options(auto& archive, EngineOptions& options) {
   auto interface_count = static_cast<uint16_t>(options.interfaces.size());
   archive.serialize_fields(options.node, options.incarnation, options.state_start, options.hash_key,
                            options.linking, options.memory_limit, options.leg_memory_limit, interface_count,
-                           options.hep_senders);
+                           options.input);
   options.interfaces.resize(interface_count);
   for (CaptureInterface& interface : options.interfaces) archive(interface.name, interface.link_type);
 }
@@ -154,8 +154,7 @@ class Engine::Implementation : public EngineCore {
       }
       case ControlType::kOptions: {
         EngineOptions options;
-        if (!read_fields(options.linking, options.memory_limit, options.leg_memory_limit,
-                         options.hep_senders))
+        if (!read_fields(options.linking, options.memory_limit, options.leg_memory_limit, options.input))
           return false;
         update_options(options);
         return true;
@@ -164,6 +163,12 @@ class Engine::Implementation : public EngineCore {
         TopologyChange change;
         if (!read_fields(change)) return false;
         apply_topology_change(change);
+        return true;
+      }
+      case ControlType::kClockOffset: {
+        Duration offset = 0;
+        if (!read_fields(offset) || !is_valid_time(std::abs(offset))) return false;
+        get_tracker().set_clock_offset(offset);
         return true;
       }
       case ControlType::kIsolation:
@@ -198,7 +203,7 @@ void Engine::set_topology(const std::shared_ptr<const Topology>& topology) {
 
 void Engine::update_options(const EngineOptions& options) {
   implementation_->log_control(ControlType::kOptions, options.linking, options.memory_limit,
-                               options.leg_memory_limit, options.hep_senders);
+                               options.leg_memory_limit, options.input);
   implementation_->update_options(options);
 }
 
@@ -229,6 +234,13 @@ void Engine::set_admission(double level, uint64_t call_limit, std::string_view r
 void Engine::report_isolation() {
   implementation_->log_control(ControlType::kIsolation);
   implementation_->get_tracker().report_isolation();
+}
+
+void Engine::set_clock_offset(Duration offset) {
+  constexpr Duration kTolerance = 10 * kMillisecond;
+  if (std::abs(offset - implementation_->get_tracker().get_clock_offset()) <= kTolerance) return;
+  implementation_->log_control(ControlType::kClockOffset, offset);
+  implementation_->get_tracker().set_clock_offset(offset);
 }
 
 void Engine::advance_time(Timestamp time) {

@@ -6,7 +6,6 @@
 #include <string>
 #include <vector>
 
-#include "base/ip_prefix.h"
 #include "base/media_filter.h"
 #include "base/packet_source.h"
 #include "base/table_use.h"
@@ -15,6 +14,7 @@
 #include "proto/peer.pb.h"
 #include "proto/records.pb.h"
 #include "signaling/link_options.h"
+#include "sip_input/sip_input_options.h"
 #include "slicing/emitted_fragment.h"
 
 namespace callcap {
@@ -26,7 +26,7 @@ struct EngineOptions {
   uint64_t hash_key = 0;
   std::vector<CaptureInterface> interfaces;
   LinkOptions linking;
-  std::vector<IpPrefix> hep_senders;  // See TrackerOptions.
+  SipInputOptions input;
   // Bound on buffered packet bytes. Beyond it, unattributed packets are discarded first, with gaps.
   size_t memory_limit = size_t{2} << 30;
   // Bound on the memory of legs. New calls are shed before it is reached.
@@ -72,9 +72,11 @@ struct EngineStatistics {
   uint64_t shed_call_count = 0;
   uint64_t active_call_count = 0;
   uint64_t leg_count = 0;  // Also of calls that are idle or have just ended.
+  SipInputStatistics input;
   TableUse fullest_table;
   uint64_t signaling_overflow_count = 0;  // Of the losses that a full signaling table has caused.
   uint64_t active_stream_count = 0;
+  uint64_t unbound_stream_count = 0;  // See AddressTable.
   uint64_t buffered_byte_count = 0;
   uint64_t call_byte_count = 0;  // The part of `buffered_byte_count` that is matched or deferred.
 };
@@ -88,8 +90,7 @@ class Engine {
 
   // Replaces the addresses that nodes have registered. The change is logged.
   void set_topology(const std::shared_ptr<const Topology>& topology);
-  // Replaces linking, hep_senders and both memory limits. The change is
-  // logged.
+  // Replaces linking, input and both memory limits. The change is logged.
   void update_options(const EngineOptions& options);
   // Returns the index of `interface`, and appends it to the interface list if it is new.
   uint16_t add_interface(const CaptureInterface& interface);
@@ -103,6 +104,8 @@ class Engine {
   void set_admission(double level, uint64_t call_limit, std::string_view reason);
   // States that no other sniffer is reachable at present. Repeat it every few seconds while that holds.
   void report_isolation();
+  // `offset` is the machine's wall clock minus the time of observations. A small change has no effect.
+  void set_clock_offset(Duration offset);
   // Promises that no later observation is earlier than `time`.
   void advance_time(Timestamp time);
   // Emits everything that is buffered, because no input follows. Legs in progress are not ended.

@@ -37,7 +37,7 @@ std::unique_ptr<Tracker> make_tracker(const EngineState& state) {
                                                   .linking = options.linking,
                                                   .state_start = options.state_start,
                                                   .leg_memory_limit = options.leg_memory_limit,
-                                                  .hep_senders = options.hep_senders},
+                                                  .input = options.input},
                                    state.topology);
 }
 
@@ -65,7 +65,7 @@ EngineCore::EngineCore(EngineOptions options, const Topology& topology)
 
 void EngineCore::update_options(const EngineOptions& options) {
   state_.options.linking = options.linking;
-  state_.options.hep_senders = options.hep_senders;
+  state_.options.input = options.input;
   state_.options.memory_limit = options.memory_limit;
   state_.options.leg_memory_limit = options.leg_memory_limit;
   const Bytes tracker_state = tracker_->save_state();
@@ -523,6 +523,8 @@ EngineStatistics EngineCore::get_statistics() const {
   statistics.admitted_call_count = calls.admitted_call_count;
   statistics.shed_call_count = calls.shed_call_count;
   statistics.active_call_count = calls.active_call_count;
+  statistics.unbound_stream_count = addresses_.get_unbound_stream_count();
+  statistics.input = calls.input;
   statistics.leg_count = calls.leg_count;
   statistics.active_stream_count = state_.streams.get_stream_count();
   statistics.signaling_overflow_count = calls.overflow_count;

@@ -51,6 +51,7 @@ pb::Retention get_configured_retention(const NodeOptions& options) {
 KernelSourceOptions get_capture_options(const NodeOptions& options, bool is_directory_used) {
   KernelSourceOptions capture = options.capture;
   capture.clock_offset = options.clock_offset;
+  capture.sip_tls_ports = options.sniffer.input.sip_tls_ports;
   capture.hep_endpoint = options.hep_endpoint;
   capture.has_earlier_process = is_directory_used;
   capture.excluded_tcp_ports.push_back(options.rpc_endpoint.port);

@@ -85,8 +85,12 @@ std::optional<HepPacket> parse_legacy_hep_packet(std::string_view input) {
     const std::optional<SipMessage> message = parse_sip_message(payload);
     const bool starts_inside_method = message && message->is_request() &&
                                       message->sequence_method_name.size() == message->method_name.size() + 2;
-    if (message && !starts_inside_method)
-      return HepPacket{input.size(), load_endpoint(0), load_endpoint(1), {}, payload};
+    if (!message || starts_inside_method) continue;
+    HepPacket packet{input.size(), load_endpoint(0), load_endpoint(1), {}, payload};
+    // Senders write the seconds and microseconds in little-endian byte order.
+    if (const uint8_t* time = &bytes[kFixedSize + 2 * address_size]; bytes[0] == 2)
+      packet.time = load_unaligned<uint32_t>(time) * kSecond + load_unaligned<uint32_t>(time + 4) % kSecond;
+    return packet;
   }
   return std::nullopt;
 }

@@ -233,6 +233,10 @@ std::string_view remove_sip_parameters(std::string_view header_value) {
   return trim_space(take_until(header_value, ';'));
 }
 
+bool is_encrypted_via(std::string_view via) {
+  return starts_with_ignoring_case(via, "SIP/2.0/TLS") || starts_with_ignoring_case(via, "SIP/2.0/WS");
+}
+
 std::string_view get_sip_uri(std::string_view header_value) {
   const size_t bracket = find_delimiter(header_value, '<');
   if (bracket == kNotFound) return remove_sip_parameters(header_value);

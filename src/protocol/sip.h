@@ -89,6 +89,8 @@ std::string_view take_sip_value(std::string_view& header_value);
 std::string_view find_sip_parameter(std::string_view header_value, std::string_view name);
 // Returns `header_value` before its first parameter.
 std::string_view remove_sip_parameters(std::string_view header_value);
+// True for TLS, and for WebSocket, which may be compressed.
+bool is_encrypted_via(std::string_view via);
 // Returns the URI of a From, To, Contact or Refer-To value.
 std::string_view get_sip_uri(std::string_view header_value);
 // Returns the user or telephone number of that URI.

@@ -11,12 +11,6 @@ using namespace text;
 constexpr uint16_t kH248TextPort = 2944;
 constexpr uint16_t kH248BinaryPort = 2945;
 
-bool starts_with_tls_message(ByteView payload) {
-  constexpr size_t kMinSipMessageSize = 150;
-  constexpr uint16_t kApplicationDataOfVersion3 = 0x1703;
-  return payload.size() >= kMinSipMessageSize && load_be16(payload.data()) == kApplicationDataOfVersion3;
-}
-
 // Audits and service changes have the null context, "-".
 bool has_h248_context(std::string_view message) {
   while (!message.empty()) {
@@ -63,10 +57,8 @@ std::optional<UnreadableProtocol> identify_unreadable_signaling(const DecodedPac
     }
     return std::nullopt;
   }
-  if (packet.protocol == kProtocolTcp) {
-    if (packet.has_port(kSipOverTlsPort) && starts_with_tls_message(packet.payload)) return kSipOverTls;
-    if (is_compressed_websocket_frame(as_text(packet.payload))) return kCompressedWebSocket;
-  }
+  if (packet.protocol == kProtocolTcp && is_compressed_websocket_frame(as_text(packet.payload)))
+    return kCompressedWebSocket;
   return is_h248_message(packet, as_text(packet.payload)) ? std::optional(kH248) : std::nullopt;
 }
 

@@ -30,6 +30,8 @@ const char* get_gap_reason_name(GapReason reason) {
       return "index_rows_lost";
     case GapReason::kLateBinding:
       return "late_binding";
+    case GapReason::kLateCopy:
+      return "late_copy";
     case GapReason::kLimitExceeded:
       return "limit_exceeded";
     case GapReason::kMediaExpired:

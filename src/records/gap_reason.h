@@ -19,6 +19,7 @@ enum class GapReason : uint8_t {
   kExpired,
   kIndexRowsLost,
   kLateBinding,
+  kLateCopy,
   kLimitExceeded,
   kMediaExpired,
   kNodeDown,

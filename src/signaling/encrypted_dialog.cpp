@@ -86,6 +86,24 @@ void set_encrypted_outcome(const Leg& leg, pb::LegRecord& record) {
   if (record.end() != 0) record.set_end_reason(dialog.delete_time == 0 ? "unknown" : "relay_delete");
 }
 
+bool may_follow_encrypted_attempt(const TrackerState& state, const Leg& leg, const SipMessage& message) {
+  Timestamp pause_start = 0;
+  bool has_caller = false;
+  bool has_sent_attempt = false;
+  for (const Attempt& attempt : leg.attempts) {
+    const bool is_sent = attempt.source_host == kThisNode;
+    if (is_sent && attempt.is_pending()) return false;
+    has_sent_attempt |= is_sent;
+    has_caller |= !is_sent && attempt.is_pending();
+    pause_start = std::max(pause_start, is_sent ? attempt.end : attempt.start);
+  }
+  // An attempt fails with a response or a timeout.
+  return has_caller && (message.is_initial_invite() || (message.status >= 300 && has_sent_attempt)) &&
+         state.unreadable.has_sent_sip_since(pause_start) &&
+         (state.unreadable.has_received_sip_since(pause_start) ||
+          pause_start + kForwardingWindow < state.now);
+}
+
 bool has_unknown_end(const Leg& leg) {
   return leg.encrypted_dialog.is_outcome_unknown && leg.encrypted_dialog.delete_time == 0;
 }

@@ -19,6 +19,10 @@ void update_encrypted_dialog(TrackerState& state, Leg& leg);
 // Replaces the answer, status and end in `record` if the SIP in plain text does not decide them.
 void set_encrypted_outcome(const Leg& leg, pb::LegRecord& record);
 
+// True if this node sends `message`, an INVITE or a response to one, after a pause between its attempts in
+// which it can have made another over TLS.
+bool may_follow_encrypted_attempt(const TrackerState& state, const Leg& leg, const SipMessage& message);
+
 // True if the call of `leg` can have continued for any time after Leg::end.
 bool has_unknown_end(const Leg& leg);
 

@@ -1,7 +1,5 @@
 #include "signaling/missing_copies.h"
 
-#include "protocol/text.h"
-
 namespace callcap::signaling {
 namespace {
 
@@ -27,11 +25,6 @@ bool has_forwarded_invite(const TrackerState& state, std::span<const uint32_t> m
   return std::ranges::count(
              missing_forwarded_keys,
              make_message_key(state, invite.top_via, kInvite, /*is_request=*/true, /*is_sent=*/false)) != 0;
-}
-
-bool is_encrypted_via(std::string_view via) {
-  return text::starts_with_ignoring_case(via, "SIP/2.0/TLS") ||
-         text::starts_with_ignoring_case(via, "SIP/2.0/WS");
 }
 
 void record_copy_evidence(const TrackerState& state, Leg& leg, const SipEvent& event) {

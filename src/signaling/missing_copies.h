@@ -5,9 +5,6 @@
 // Detects that HEP copies only some messages of an encrypted hop, from the messages that imply others.
 namespace callcap::signaling {
 
-// WebSocket counts as encrypted, because it may be compressed.
-bool is_encrypted_via(std::string_view via);
-
 void record_copy_evidence(const TrackerState& state, Leg& leg, const SipEvent& event);
 // True if those keys of a CopyEvidence show that this node has forwarded `invite`, which it received.
 bool has_forwarded_invite(const TrackerState& state, std::span<const uint32_t> missing_forwarded_keys,

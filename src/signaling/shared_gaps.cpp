@@ -14,7 +14,7 @@ void SharedGaps::add_hop_gap(Cause cause, const HostPair& hosts, const TimeRange
 void SharedGaps::add_call_id_gap(std::string_view call_id, const TimeRange& range) {
   const uint64_t call_id_hash = hash_call_id(call_id, state_.options.hash_key);
   if (state_.legs.get_alias_index().count_legs(call_id_hash) > 1)
-    extend_range(make_key(Cause::kAmbiguousCallId, call_id_hash), range);
+    extend_range(make_call_id_key(call_id_hash), range);
 }
 
 void SharedGaps::extend_range(uint64_t key, const TimeRange& range) {
@@ -30,7 +30,7 @@ void SharedGaps::publish_gaps(Timestamp time) {
       if (const auto entry = ranges_.find(key); entry != ranges_.end())
         publish_gap(state_, *leg, entry->second, get_gap_reason_name(reason), message);
     };
-    publish_range(make_key(Cause::kAmbiguousCallId, leg->id.call_id_hash), GapReason::kAmbiguous,
+    publish_range(make_call_id_key(leg->id.call_id_hash), GapReason::kAmbiguous,
                   "a message without tags matches several calls with one Call-ID");
     for (const Attempt& attempt : leg->attempts) {
       publish_range(make_key(Cause::kOverflow, attempt.source_host, attempt.destination_host),
@@ -38,6 +38,8 @@ void SharedGaps::publish_gaps(Timestamp time) {
                     "packets on a SIP hop exceeded a reassembly limit, which may hide a media address");
       publish_range(make_key(Cause::kCompression, attempt.source_host, attempt.destination_host),
                     GapReason::kUndecodedTraffic, "a SIP hop has compressed messages that cannot be read");
+      publish_range(make_key(Cause::kMissingCopy, attempt.source_host, attempt.destination_host),
+                    GapReason::kEncrypted, "a TLS record between the hosts of a hop has no HEP copy");
     }
   }
   ranges_.clear();

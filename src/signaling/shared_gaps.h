@@ -11,7 +11,7 @@ namespace callcap::signaling {
 // one sender cannot put gaps in the calls of others.
 class SharedGaps {
  public:
-  enum class Cause : uint8_t { kOverflow, kCompression, kAmbiguousCallId };
+  using Cause = MissingSignaling::Cause;
 
   // `state` must outlive the object.
   explicit SharedGaps(TrackerState& state) : state_(state) {}
@@ -26,9 +26,10 @@ class SharedGaps {
   void serialize(auto& archive) { archive(ranges_, first_time_); }
 
  private:
-  uint64_t make_key(Cause cause, uint64_t first, uint64_t second = 0) const {
+  uint64_t make_key(Cause cause, uint64_t first, uint64_t second) const {
     return state_.make_key(cause, std::min(first, second), std::max(first, second));
   }
+  uint64_t make_call_id_key(uint64_t call_id_hash) const { return state_.make_key(call_id_hash); }
   void extend_range(uint64_t key, const TimeRange& range);
 
   TrackerState& state_;

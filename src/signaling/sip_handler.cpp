@@ -9,6 +9,7 @@
 #include "signaling/control_session.h"
 #include "signaling/dialog_tags.h"
 #include "signaling/dialogs.h"
+#include "signaling/encrypted_dialog.h"
 #include "signaling/indirect_hops.h"
 #include "signaling/inherited_dialogs.h"
 #include "signaling/late_linking.h"
@@ -190,8 +191,7 @@ void detect_hidden_caller(TrackerState& state, Leg& leg, const SipEvent& event) 
     return;
   const bool is_answer_acknowledged =
       event.message.method == SipMethod::kAck && leg.answered_at > state.signaling_loss_end;
-  const bool is_proxy = !event.message.second_via.empty() || !leg.children.empty();
-  if (event.message.is_initial_invite() ? is_setup_captured(state, leg) : is_answer_acknowledged && is_proxy)
+  if (event.message.is_initial_invite() ? is_setup_captured(state, leg) : is_answer_acknowledged)
     state.open_gap(leg, OpenGap::Kind::kEncryptedIncomingHop, leg.start - UnreadableTraffic::kReactionTime);
 }
 
@@ -210,6 +210,7 @@ void detect_encrypted_hops(TrackerState& state, Leg& leg, const SipEvent& event)
     return attempt.source_host == kThisNode && (attempt.is_pending() || attempt.status / 100 == 2 ||
                                                 attempt.status / 100 == message.status / 100);
   };
+  if (may_follow_encrypted_attempt(state, leg, message)) state.open_gap(leg, kEncryptedAttempt, leg.start);
   if (message.is_initial_invite()) {
     const Timestamp cause_time = leg.start - UnreadableTraffic::kReactionTime;
     const bool has_hidden_cause = state.unreadable.has_received_sip_since(cause_time);

@@ -1,11 +1,8 @@
 #include "signaling/tracker.h"
 
 #include <fmt/core.h>
-#include <spdlog/spdlog.h>
 
 #include "protocol/channel_message.h"
-#include "protocol/hep.h"
-#include "protocol/message_extractor.h"
 #include "records/conversions.h"
 #include "signaling/address_moves.h"
 #include "signaling/binding_delivery.h"
@@ -41,13 +38,14 @@ using namespace signaling;
 
 constexpr uint32_t kStateVersion = 1;
 
-class Tracker::Implementation : public MessageSink {
+class Tracker::Implementation : public SignalingSink {
  public:
   Implementation(TrackerOptions options, std::shared_ptr<const Topology> topology)
       : state_{std::move(options), std::move(topology)} {}
 
   TrackerState& get_state() { return state_; }
   UndecodedTraffic& get_undecoded_traffic() { return undecoded_; }
+  SipInput& get_input() { return input_; }
   TurnMonitor& get_turn_monitor() { return turn_; }
   SipAddressMoves& get_sip_address_moves() { return sip_moves_; }
 
@@ -55,11 +53,7 @@ class Tracker::Implementation : public MessageSink {
                   uint16_t tie_rank) {
     recount_legs_after_loss(state_, std::exchange(state_.now, std::max(state_.now, observation.time)));
     evict_shed_legs(state_);
-    if (observation.truncated_size != 0) check_truncated_packet(packet);
-    if (add_unreadable_packet(packet, observation.direction) && packet.is_udp()) return true;
-    // An allocation can serve several calls, so its control messages are in no dump.
-    if (packet.is_udp() && is_turn_control(packet.payload)) return true;
-    if (extractor_.add_packet(observation, packet, link_type, tie_rank)) return true;
+    if (input_.add_packet(observation, packet, link_type, tie_rank)) return true;
     const std::optional<IcmpError> error = decode_icmp_error(observation.frame, packet);
     const std::optional<MessageOwner> owner = error ? resolve_quoted_owner(error->quoted) : std::nullopt;
     if (!owner || owner->kind != MessageOwner::Kind::kCall) return owner.has_value();
@@ -120,7 +114,7 @@ class Tracker::Implementation : public MessageSink {
     run_leg_timers(state_, time);
     sip_moves_.apply_due_moves(time);
     relays_.report_missing_replies(time - kSecond);
-    extractor_.expire_packets(time);
+    input_.advance_time(time);
     lookup_.advance_time(time);
     link_early_invites();
     turn_.report_traffic(time);
@@ -129,7 +123,7 @@ class Tracker::Implementation : public MessageSink {
   }
 
   void finish_input() {
-    extractor_.expire_packets(kMaxTimestamp);
+    input_.finish_input();
     lookup_.advance_time(kMaxTimestamp);
     link_early_invites();
     turn_.report_traffic(kMaxTimestamp);
@@ -149,8 +143,8 @@ class Tracker::Implementation : public MessageSink {
   }
 
   void serialize(auto& archive) {
-    archive(extractor_, relays_, gateways_, history_, shared_gaps_, channels_, undecoded_, sip_moves_,
-            lookup_, turn_, remote_invites_, late_copies_, early_invites_);
+    archive(input_, relays_, gateways_, history_, shared_gaps_, channels_, undecoded_, sip_moves_, lookup_,
+            turn_, remote_invites_, late_copies_, early_invites_);
   }
 
  private:
@@ -191,131 +185,55 @@ class Tracker::Implementation : public MessageSink {
     return legs.size() == 1 && !(known && known->has_sip) ? legs[0] : nullptr;
   }
 
-  // A snapshot length also truncates the retransmissions of a message.
-  void check_truncated_packet(const DecodedPacket& packet) {
-    const std::optional<SipMessage> sip = parse_sip_message(as_text(packet.payload));
-    if (sip && packet.missing_size != 0 && sip->call_id.empty())
-      shared_gaps_.add_hop_gap(SharedGaps::Cause::kOverflow,
+  void handle_unreadable_message(UnreadableProtocol protocol, const DecodedPacket& packet,
+                                 Direction direction) override {
+    const Hop hop = state_.resolve_hop(packet.source, packet.destination, direction);
+    state_.unreadable.add_message(protocol, hop.source.node, hop.destination.node, hop.destination.host,
+                                  state_.now);
+    if (protocol == UnreadableProtocol::kCompressedWebSocket && !state_.unreadable.has_hep_copies(state_.now))
+      shared_gaps_.add_hop_gap(SharedGaps::Cause::kCompression,
                                {packet.source.address, packet.destination.address},
                                {state_.now, state_.now + 1});
   }
 
-  // Returns false unless `packet` is signaling that cannot be read.
-  bool add_unreadable_packet(const DecodedPacket& packet, Direction direction) {
-    const std::optional<UnreadableProtocol> protocol = identify_unreadable_signaling(packet);
-    if (!protocol) return false;
-    const Hop hop = state_.resolve_hop(packet.source, packet.destination, direction);
-    state_.unreadable.add_message(*protocol, hop.source.node, hop.destination.node, hop.destination.host,
-                                  state_.now);
-    if (protocol == UnreadableProtocol::kCompressedWebSocket && !state_.unreadable.has_hep_copies(state_.now))
-      add_compression_gap(packet.source, packet.destination);
-    return true;
+  void handle_missing_signaling(const MissingSignaling& missing) override {
+    if (!missing.hosts) return state_.add_loss(missing.range);
+    shared_gaps_.add_hop_gap(missing.cause, *missing.hosts, missing.range);
   }
 
-  void add_compression_gap(const Endpoint& source, const Endpoint& destination) {
-    shared_gaps_.add_hop_gap(SharedGaps::Cause::kCompression, {source.address, destination.address},
-                             {state_.now, state_.now + 1});
-  }
-
-  MessageResult handle_message(const TransportMessage& message) override {
-    std::optional<HepPacket> hep = parse_hep_packet(message.text);
-    if (!hep) return handle_plain_message(message, nullptr);
-    // A token without the media scope can fetch a call's HEP packets.
-    if (hep->reveals_media || !admit_hep_sender(message)) return {hep->size};
-    if (!decompress_hep_payload(*hep, hep_buffer_)) add_compression_gap(hep->source, hep->destination);
-    return {hep->size, handle_hep_payload(*hep, message)};
-  }
-
-  // HEP is not authenticated, and names any addresses and call that its sender chooses.
-  bool admit_hep_sender(const TransportMessage& message) {
-    const IpAddress& sender = message.source.address;
-    const auto is_node = [](const AddressOwner& owner) {
-      return owner.basis <= AddressOwner::Basis::kSendsMedia;
+  std::vector<MessageOwner> find_report_owners(std::string_view call_id) override {
+    const uint64_t call_id_hash = hash_call_id(call_id, state_.options.hash_key);
+    const std::vector<Leg*> legs = state_.find_alias_legs(call_id_hash);
+    // A leg that only an earlier lookup brought here says nothing about later calls with its Call-ID.
+    const auto is_local = [](const Leg* leg) {
+      return leg->start != 0 || !leg->local_bindings.empty() || !leg->ended_binding_ids.empty();
     };
-    if (message.direction == Direction::kEgress || sender.is_host_scoped() ||
-        std::ranges::any_of(state_.topology->get_history(sender), is_node) ||
-        std::ranges::any_of(state_.options.hep_senders,
-                            [&](const IpPrefix& prefix) { return prefix.contains_address(sender); }))
-      return true;
-    if (state_.now >= next_hep_warning_time_) {
-      next_hep_warning_time_ = state_.now + kMinute;
-      spdlog::warn("ignoring HEP from {}, which is neither a node nor in hep-sender",
-                   format_ip_address(sender));
-    }
-    return false;
-  }
-
-  // A server that listens on every address, or on loopback, reports that address as its own.
-  Endpoint resolve_hep_endpoint(Endpoint endpoint, const IpAddress& sender) const {
-    const bool is_remote_loopback = endpoint.address.is_host_scoped() && !sender.is_host_scoped() &&
-                                    !state_.topology->get_sites().empty() &&
-                                    !has_owned_address(*state_.topology, state_.options.node, sender);
-    if (endpoint.address.is_unspecified() || is_remote_loopback) endpoint.address = sender;
-    return endpoint;
-  }
-
-  // The payload can be a TCP segment with several messages, or with parts of them.
-  MessageOwner handle_hep_payload(const HepPacket& hep, const TransportMessage& message) {
+    if (std::ranges::none_of(legs, is_local))
+      return {lookup_.add_message({call_id_hash}, /*is_complete=*/true, /*is_media=*/false)};
     std::vector<MessageOwner> owners;
-    std::string_view remaining = hep.payload;
-    TransportMessage copy{message.time,
-                          resolve_hep_endpoint(hep.source, message.source.address),
-                          resolve_hep_endpoint(hep.destination, message.source.address),
-                          message.direction,
-                          {},
-                          !hep.is_truncated};
-    const Duration copy_delay =
-        hep.is_report
-            ? 0
-            : state_.hep_delay.measure_delay(state_.make_key(message.source.address), hep.time, state_.now);
-    bool has_message = false;
-    bool has_other_bytes = false;
-    while (!remaining.empty() && !hep.is_report) {
-      copy.text = remaining;
-      const auto [size, owner] = handle_plain_message(copy, &hep, copy_delay);
-      has_message |= size != 0;
-      if (owner.kind != MessageOwner::Kind::kCall) {
-        has_other_bytes |= size != 0 || hep.is_from_stream;
-      } else if (std::ranges::count(owners, owner.call_key, &MessageOwner::call_key) == 0) {
-        owners.push_back(owner);
-      }
-      if (size == 0 && !hep.is_from_stream) break;
-      remaining.remove_prefix(std::min(remaining.find_first_not_of("\r\n", size), remaining.size()));
-      if (size == 0) skip_to_sip_message(remaining);
-    }
-    // Other payloads, such as RTCP reports and logs, name their call.
-    if (!has_message && !hep.correlation_id.empty()) {
-      const uint64_t call_id_hash = hash_call_id(hep.correlation_id, state_.options.hash_key);
-      const std::vector<Leg*> legs = state_.find_alias_legs(call_id_hash);
-      // A leg that only an earlier lookup brought here says nothing about later calls with its Call-ID.
-      const auto is_local = [](const Leg* leg) {
-        return leg->start != 0 || !leg->local_bindings.empty() || !leg->ended_binding_ids.empty();
-      };
-      if (std::ranges::none_of(legs, is_local))
-        return lookup_.add_message({call_id_hash}, /*is_complete=*/true, /*is_media=*/false);
-      for (const Leg* leg : legs) owners.push_back(make_owner(leg));
-    }
-    if (owners.size() == 1 && !(has_message && has_other_bytes)) return owners[0];
-    for (const MessageOwner& owner : owners) {
-      publish_gap(state_, *state_.legs.find_leg(owner.leg), {message.time, state_.now + 1}, "ambiguous",
-                  "a HEP packet also holds a message or the Call-ID of another call");
-    }
-    return {};
+    for (const Leg* leg : legs) owners.push_back(make_owner(leg));
+    return owners;
   }
 
-  // `hep` is the packet that holds `message`, or null.
-  MessageResult handle_plain_message(const TransportMessage& message, const HepPacket* hep,
-                                     Duration copy_delay = 0) {
-    const bool is_hep_copy = hep != nullptr;
+  void handle_shared_packet(const MessageOwner& owner, Timestamp time) override {
+    publish_gap(state_, *state_.legs.find_leg(owner.leg), {time, state_.now + 1}, "ambiguous",
+                "a HEP packet also holds a message or the Call-ID of another call");
+  }
+
+  MessageResult handle_event(const SignalingEvent& event) override {
+    const TransportMessage& message = event.message;
+    const bool is_hep_copy = event.is_hep_copy;
     const std::string_view text = message.text;
     if (get_channel_message_size(text) && !is_hep_copy)
       return {text.size(), channels_.handle_message(message, lookup_)};
-    const std::optional<SipMessage> sip = parse_sip_message(text);
+    const std::optional<SipMessage>& sip = event.sip;
     const std::optional<ControlDatagram> control = sip ? std::nullopt : split_control_cookie(text);
     if (!sip && !control) return {};
     Hop hop = state_.resolve_hop(message.source, message.destination, message.direction);
     hop.is_hep_copy = is_hep_copy;
-    hop.copy_delay = copy_delay;
+    if (is_hep_copy)
+      hop.copy_delay =
+          state_.hep_delay.measure_delay(state_.make_key(event.hep_sender), event.hep_timestamp, state_.now);
     if (sip) sip_moves_.add_message(hop);
     if (sip) {
       const size_t size = sip->header_size == 0 ? text.size() : sip->header_size + sip->body.size();
@@ -323,9 +241,7 @@ class Tracker::Implementation : public MessageSink {
         state_.unreadable.add_hep_copy(kThisNode, state_.now);
         if (sip->is_request()) report_hep_copy(state_, hop, sip->is_initial_invite());
       }
-      const bool is_cut_off =
-          hep && hep->is_from_stream && (sip->header_size == 0 || sip->content_length > sip->body.size());
-      const bool is_complete = (message.is_complete && !is_cut_off) || size < text.size();
+      const bool is_complete = message.is_complete || size < text.size();
       const auto& normalized = normalize_dialog_tags(state_, *sip);
       if (is_hep_copy && sip->is_initial_invite()) late_copies_.prepare_invite(normalized, hop);
       const MessageOwner owner = handle_sip_message(state_, normalized, hop, is_complete);
@@ -365,18 +281,10 @@ class Tracker::Implementation : public MessageSink {
     DecodedPacket packet;
     if (decode_frame(datagram.get_link_type(), datagram.get_frame(), packet) == DecodeResult::kDecoded) {
       turn_.add_packet(packet);
-      if (is_turn_control(packet.payload) ||
-          add_unreadable_packet(packet, datagram.packets.front().direction))
-        return;
+      if (is_turn_control(packet.payload)) return;
     }
     state_.output.media_datagrams.push_back(
         {std::move(datagram.reassembled_frame), std::move(datagram.packets)});
-  }
-
-  void handle_overflow(const Overflow& overflow) override {
-    if (overflow.hosts)
-      return shared_gaps_.add_hop_gap(SharedGaps::Cause::kOverflow, *overflow.hosts, overflow.range);
-    state_.add_loss(overflow.range);
   }
 
   // `message` has no owner. Returns false if it has the headers that identify one.
@@ -410,7 +318,7 @@ class Tracker::Implementation : public MessageSink {
   }
 
   TrackerState state_;
-  MessageExtractor extractor_{*this, state_.options.hash_key};
+  SipInput input_{state_.options.node, state_.options.hash_key, state_.options.input, state_.topology, *this};
   SharedGaps shared_gaps_{state_};
   RelayHandler relays_{state_, shared_gaps_};
   MgcpHandler gateways_{state_};
@@ -423,8 +331,6 @@ class Tracker::Implementation : public MessageSink {
   UndecodedTraffic undecoded_{state_};
   SipAddressMoves sip_moves_{state_};
   PacketHistory history_{state_.options.hash_key};
-  std::string hep_buffer_;
-  Timestamp next_hep_warning_time_ = 0;
 };
 
 Tracker::Tracker(TrackerOptions options, std::shared_ptr<const Topology> topology)
@@ -536,6 +442,10 @@ Timestamp Tracker::get_last_hep_time() const {
   return implementation_->get_state().hep_delay.get_last_send_time();
 }
 
+void Tracker::set_clock_offset(Duration offset) { implementation_->get_input().set_clock_offset(offset); }
+
+Duration Tracker::get_clock_offset() const { return implementation_->get_input().get_clock_offset(); }
+
 bool Tracker::has_unpublished_leg(uint64_t call_id_hash) const {
   return std::ranges::any_of(implementation_->get_state().legs.get_alias_index().find_legs(call_id_hash),
                              [](const Leg* leg) { return leg->unpublished_change_time != 0; });
@@ -547,6 +457,7 @@ TrackerStatistics Tracker::get_statistics() const {
   statistics.active_call_count = state.admission.get_active_call_count();
   statistics.admitted_call_count = state.admission.get_admitted_call_count();
   statistics.shed_call_count = state.admission.get_shed_call_count();
+  statistics.input = implementation_->get_input().get_statistics();
   statistics.leg_count = state.legs.size();
   statistics.fullest_table = implementation_->get_fullest_table();
   return statistics;

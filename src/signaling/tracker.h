@@ -2,7 +2,6 @@
 
 #include <memory>
 
-#include "base/ip_prefix.h"
 #include "base/status.h"
 #include "base/table_use.h"
 #include "base/topology.h"
@@ -13,6 +12,7 @@
 #include "signaling/link_options.h"
 #include "signaling/media_bridge.h"
 #include "signaling/tracker_output.h"
+#include "sip_input/sip_input_options.h"
 
 namespace callcap {
 
@@ -23,7 +23,7 @@ struct TrackerOptions {
   Timestamp state_start = 0;  // The tracker knows nothing about earlier packets.
   size_t max_leg_count = 500'000;
   size_t leg_memory_limit = SIZE_MAX;  // In bytes.
-  std::vector<IpPrefix> hep_senders;   // The hosts outside the cluster whose HEP is read.
+  SipInputOptions input;
 };
 
 struct TrackerStatistics {
@@ -34,6 +34,7 @@ struct TrackerStatistics {
   uint64_t leg_count = 0;
   uint64_t overflow_count = 0;  // Of the elements of TrackerOutput::losses.
   TableUse fullest_table;
+  SipInputStatistics input;
 };
 
 // RTP on `node` for which that node has no binding.
@@ -111,6 +112,9 @@ class Tracker {
   Timestamp get_watermark() const;
   // The time of the SIP message in the latest HEP copy.
   Timestamp get_last_hep_time() const;
+  // See Engine::set_clock_offset.
+  void set_clock_offset(Duration offset);
+  Duration get_clock_offset() const;
   // Outputs the packets and records that are still delayed.
   void finish_input();
 

@@ -33,12 +33,6 @@ NodeId TrackerState::get_node_id(const std::string& name) {
   return entry->second;
 }
 
-bool has_owned_address(const Topology& topology, const std::string& node, const IpAddress& address) {
-  return std::ranges::any_of(topology.get_history(address), [&](const AddressOwner& owner) {
-    return owner.node == node && owner.basis <= AddressOwner::Basis::kSendsMedia;
-  });
-}
-
 bool lacks_dialog_identifiers(const SipMessage& message) {
   const bool may_be_outside_dialog = message.is_initial_invite() || message.method == SipMethod::kOther;
   return message.from.empty() || message.to.empty() ||

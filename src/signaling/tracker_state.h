@@ -13,6 +13,7 @@
 #include "signaling/removed_legs.h"
 #include "signaling/tracker.h"
 #include "signaling/unreadable_traffic.h"
+#include "sip_input/sip_input.h"
 
 namespace callcap::signaling {
 
@@ -44,9 +45,6 @@ struct Hop {
   }
   Hop get_reverse() const { return {destination, source, is_tapped, is_hep_copy}; }
 };
-
-// True if `node` has ever registered `address`, or is known to send from it.
-bool has_owned_address(const Topology& topology, const std::string& node, const IpAddress& address);
 
 // True if only the Call-ID and the transaction of `message` can identify its leg.
 bool lacks_dialog_identifiers(const SipMessage& message);

@@ -29,6 +29,7 @@ enum class ControlType : uint8_t {
   kTopology,
   kResume,
   kIsolation,
+  kClockOffset,
 };
 
 inline constexpr uint32_t kMaxTrackCount = 1 << 24;

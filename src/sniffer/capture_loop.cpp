@@ -103,6 +103,12 @@ Task<> CaptureLoop::run_capture() {
     recent_unaccounted_packets_.add_events(
         loop.get_monotonic_time(),
         result.statistics.unaccounted_packet_count - statistics_.unaccounted_packet_count);
+    const SipInputStatistics& hep = result.statistics.input;
+    recent_late_copies_.add_events(loop.get_monotonic_time(),
+                                   hep.late_copy_count - statistics_.input.late_copy_count);
+    recent_unlisted_copies_.add_events(
+        loop.get_monotonic_time(),
+        hep.unlisted_hep_packet_count - statistics_.input.unlisted_hep_packet_count);
     statistics_ = result.statistics;
     context_.clock.set_has_calls(result.may_have_calls);
     dropped_packet_count_ += result.dropped_packet_count;
@@ -304,6 +310,14 @@ void CaptureLoop::report_status(pb::NodeStatus& status) const {
         fmt::format("{} packets were neither stored nor recorded as missing, so their slices are gaps",
                     count));
   }
+  if (const uint64_t count = recent_late_copies_.get_count(context_.loop.get_monotonic_time()))
+    raise_alert(status, "hep_late", fmt::format("{} HEP copies were late or had a wrong timestamp", count));
+  if (const uint64_t count = recent_unlisted_copies_.get_count(context_.loop.get_monotonic_time()))
+    raise_alert(status, "hep_unlisted_sender",
+                fmt::format("{} HEP packets from hosts outside hep-sender were ignored", count));
+  if (const uint64_t count = statistics_.unbound_stream_count)
+    raise_alert(status, "unbound_rtp",
+                fmt::format("this machine sends {} RTP streams that no signaling names", count));
   if (!log_.get_write_status().ok()) {
     raise_alert(status, "log_write_failed",
                 "cannot write the capture log: " + get_message(log_.get_write_status()));
@@ -335,6 +349,12 @@ void CaptureLoop::report_metrics(pb::NodeStatus& status) const {
   add("malformed_packets_total", "Packets that could not be parsed.", statistics_.malformed_packet_count);
   add("undecoded_packets_total", "Packets in an encrypted or unknown tunnel.",
       statistics_.undecoded_packet_count);
+  add("late_hep_copies_total", "HEP copies that were late or had a wrong timestamp.",
+      statistics_.input.late_copy_count);
+  add("missing_hep_copies_total", "TLS records of a HEP sender that had no copy.",
+      statistics_.input.missing_copy_count);
+  add("unlisted_hep_packets_total", "HEP packets from hosts outside hep-sender.",
+      statistics_.input.unlisted_hep_packet_count);
   add("discarded_packets_total", "Packets that belong to no call.", statistics_.discarded_packet_count);
   add("ambiguous_packets_total", "Packets withheld as undecidable.", statistics_.ambiguous_packet_count);
   add("unaccounted_packets_total", "Packets that failed the conservation check.",

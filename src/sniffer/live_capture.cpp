@@ -181,6 +181,7 @@ void LiveCapture::add_observations(std::span<Observation> observations) {
 // A decrease is spread over several batches. Packet times advance at half the rate until it is absorbed,
 // because equal times do not order the packets of legs that are linked only later.
 void LiveCapture::update_offset() {
+  engine_.get_engine().set_clock_offset(clock_.get_wall_offset());
   const Duration change = clock_.get_monotonic_offset() - monotonic_offset_;
   if (std::abs(change) <= kOffsetTolerance) return;
   const Duration step = std::max(change, -options_.batch_interval / 10);

@@ -259,7 +259,7 @@ EngineOptions make_engine_options(const NodeContext& context, const SnifferOptio
   return {.node = context.name,
           .hash_key = context.hash_key,
           .linking = options.linking,
-          .hep_senders = options.hep_senders,
+          .input = options.input,
           .memory_limit = MemoryLimits(options.memory_budget).engine,
           .leg_memory_limit = MemoryLimits(options.memory_budget).legs};
 }

@@ -3,10 +3,10 @@
 #include <functional>
 #include <optional>
 
-#include "base/ip_prefix.h"
 #include "base/packet_source.h"
 #include "cluster/node_context.h"
 #include "signaling/link_options.h"
+#include "sip_input/sip_input_options.h"
 #include "sniffer/publisher_factory.h"
 #include "store/store_client.h"
 
@@ -26,7 +26,7 @@ struct SnifferOptions {
   // The group commit interval of the capture log, which bounds the loss when the machine is destroyed.
   Duration batch_interval = 100 * kMillisecond;
   LinkOptions linking;
-  std::vector<IpPrefix> hep_senders;
+  SipInputOptions input;
   // Returns the CPU time that the process has used. Required if cpu_budget is set.
   std::function<Duration()> get_process_cpu_time;
   // Monotonic. Rings that start at or after it are new. By default, the start of the role.

@@ -37,11 +37,12 @@ class Splitter {
     const EngineOptions engine_options{.node = name,
                                        .hash_key = kSplitHashKey,
                                        .linking = options_.linking,
-                                       .hep_senders = {{.bit_count = 0}},
+                                       .input = {{{.bit_count = 0}}, options_.sip_tls_ports},
                                        .store_fragment = std::bind_front(&Splitter::spill_fragment, this),
                                        .stores_withheld_packets = false,
                                        .expects_site_peers = false};
     nodes_.emplace(name, Node{std::move(reader), std::make_unique<Engine>(engine_options, layout_.topology)});
+    nodes_.at(name).engine->set_clock_offset(clock_offset);
     coverage_.add_node(name, clock_offset);
   }
 

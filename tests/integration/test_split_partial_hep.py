@@ -89,10 +89,10 @@ def test_constant_in_a_tls_leg_gives_forwarded_calls_no_gap(tmp_path: Path) -> N
     assert list_gap_reasons(capture, tmp_path) == [set(), set()]
 
 
-@EXPECTED_FAILURE
 def test_transaction_without_any_copy_gives_a_gap(tmp_path: Path) -> None:
     capture = LabelledCapture()
-    dialog = Dialog(capture, "a", CALLER, SERVER, hep_delay=0, omitted_messages=(("INFO", 0), ("INFO", 200)))
+    dialog = Dialog(capture, "a", CALLER, SERVER, hep_delay=0, omitted_messages=(("INFO", 0), ("INFO", 200)),
+                    has_tls_records=True)
     dialog.send_invite(0, (CALLER, 4000))
     dialog.send_answer(1, (SERVER, 6000))
     for status in 0, 200:

@@ -90,3 +90,25 @@ def test_status_of_a_failed_attempt_counts_unless_tls_follows(failure_time, has_
     manifest, (_, gap_end) = call.split_call(tmp_path)
     assert manifest["final_status"] == (0 if failure_time else 503)
     assert gap_end > (3600 if failure_time and not has_relay else end + 1)
+
+
+@pytest.mark.parametrize(("tls_port", "arguments"), [(5061, []), (5081, ["--sip-tls-port", "5071,5081"])])
+@pytest.mark.parametrize("has_tls_attempt", [True, False])
+def test_failed_attempt_between_plain_hops_gives_a_gap(has_tls_attempt, tls_port, arguments, tmp_path):
+    capture, names = LabelledCapture(), ("call-1", "caller-tag", "callee-tag")
+    incoming = Dialog(capture, "a", CALLER, SERVER, *names)
+    outgoing = Dialog(capture, "a", SERVER, CALLEE, *names, previous_hop=incoming)
+    encrypted = Dialog(capture, "a", SERVER, TLS_CALLEE, *names, uses_tls=True, has_tls_records=True,
+                       tls_port=tls_port)
+    # Without the attempt, the records are those of another call, and lie outside the pause.
+    start = 0.01 if has_tls_attempt else 1
+    encrypted.send_invite(start, (CALLER, 4000))
+    encrypted.send_message(start + 0.3, "INVITE", 503)
+    incoming.send_invite(0, (CALLER, 4000))
+    outgoing.send_invite(0.32, (CALLER, 4000))
+    outgoing.send_message(2, "INVITE", 486)
+    incoming.send_message(2.01, "INVITE", 486)
+    capture.write_case(tmp_path, allow_gaps=True)
+    [manifest] = split_manifests(tmp_path / "input", tmp_path / "calls", *arguments)
+    assert manifest["final_status"] == 486
+    assert {gap["reason"] for gap in manifest["gaps"]} == ({"encrypted"} if has_tls_attempt else set())

@@ -24,6 +24,7 @@ enum { kMediaShardCount = 16, kBufferCount = kMediaRing + (int)kMediaShardCount 
 enum {
   kMaxInterfaceCount = 64,
   kInterfaceNameSize = 16,
+  kMaxSipTlsPortCount = 8,
   kFilterEntryCount = 1 << 19,
   kFilterEntriesPerByte = 4,
   kShedBucketBits = 15,
@@ -138,7 +139,8 @@ struct SharedState {
   __u64 attached_since_ns;  // The end of the last period in which a hook was missing.
   struct ReadPosition released_position;
   struct InterfaceEntry interfaces[kMaxInterfaceCount];
-  struct HepListenerState hep_listener;  // Padding in release 0.3.0.
+  struct HepListenerState hep_listener;      // Padding in release 0.3.0.
+  __u16 sip_tls_ports[kMaxSipTlsPortCount];  // Besides 5061, in network byte order. 0 in an unused entry.
   struct MediaShard media_shards[kMediaShardCount];
   struct DropCounter drop_counters[kRingCount];
   struct ShedEntry shed_entries[1 << kShedBucketBits][kShedBucketSize];

@@ -167,16 +167,14 @@ static __always_inline bool has_port(const struct Packet* packet, __u16 port) {
   return packet->source.port == bpf_htons(port) || packet->destination.port == bpf_htons(port);
 }
 
-// True for the segments in which identify_unreadable_signaling can find TLS, a compressed WebSocket frame or
+// True for the segments in which identify_unreadable_signaling can find a compressed WebSocket frame or
 // H.248, and for those of is_encrypted_turn.
 __noinline int is_unreadable_signaling(const struct Packet* packet, const struct Chunk* chunk) {
-  enum { kTlsApplicationData = 0x17, kMinSipMessageSize = 150 };
+  enum { kTlsApplicationData = 0x17 };
   if (!packet || !chunk) return false;
   const __u32 size = packet->end - packet->offset;
   if (has_port(packet, kH248TextPort) || has_port(packet, kH248BinaryPort)) return true;
   if (has_port(packet, kSecureTurnPort)) return chunk->bytes[0] == kTlsApplicationData;
-  if (has_port(packet, kSipOverTlsPort))
-    return chunk->bytes[0] == kTlsApplicationData && size >= kMinSipMessageSize;
   const __u32 opcode = chunk->bytes[0] & 0x7f;
   const __u32 length = chunk->bytes[1] & 0x7f;
   const __u32 frame_size = length == 126 ? 4 + (chunk->bytes[2] << 8 | chunk->bytes[3]) : 2 + length;
@@ -316,12 +314,23 @@ __noinline int confirm_flow(struct __sk_buff* skb, const struct Packet* packet, 
   return 0;
 }
 
+__noinline int has_sip_tls_port(const struct Packet* packet) {
+  const struct SharedState* state = get_shared_state();
+  if (!packet || !state) return false;
+  for (int index = 0; index < kMaxSipTlsPortCount && state->sip_tls_ports[index] != 0; ++index) {
+    if (has_port(packet, bpf_ntohs(state->sip_tls_ports[index]))) return true;
+  }
+  return has_port(packet, kSipOverTlsPort);
+}
+
 // Classifies a segment whose payload starts at packet->offset.
 static __always_inline int classify_connection(struct __sk_buff* skb, const struct Packet* packet,
                                                const struct SharedState* state) {
   if (packet->source.port == bpf_htons(kSipPort) || packet->destination.port == bpf_htons(kSipPort)) {
     return kSignalingRing;
   }
+  // The absence of a TLS record is evidence, so a drop of one must be a loss of signaling.
+  if (packet->offset < packet->end && has_sip_tls_port(packet)) return kSignalingRing;
   const __u64 flow_hash = hash_endpoint(&packet->source, state->instance_id) +
                           hash_endpoint(&packet->destination, state->instance_id);
   __u32* flow_state = bpf_map_lookup_elem(&signaling_flows, &flow_hash);

@@ -3,6 +3,7 @@
 #include "index/rpc_methods.h"
 #include "protocol/ip_reassembler.h"
 #include "unit/node/node_fixture.h"
+#include "unit/protocol/test_packets.h"
 
 namespace callcap::testing {
 namespace {
@@ -120,6 +121,45 @@ TEST_F(AlertTest, DetachedHookAndFullRing) {
   gateway_rings.first_unmatched_drop = cluster->get_time();
   wait_for_alerts({"hook_inactive", "packets_dropped"});
   expect_no_alert_after(6 * kMinute);
+}
+
+TEST_F(AlertTest, LateAndUnlistedHep) {
+  const auto send_copy = [&](std::string_view sender, Duration age) {
+    const Timestamp time = cluster->get_time() + kSecond;
+    const std::string copy =
+        test_packets::encode_hep(test_packets::make_flow("198.18.9.9:5061", "198.18.0.1:5061"),
+                                 make_sip_message("copied", SipStep::kBye), "", 15, time - age);
+    rings["gateway"].packets.emplace(
+        time, ScheduledPacket{make_udp_frame(make_endpoint(sender, 9999), make_endpoint("198.18.0.1", 9060),
+                                             as_bytes(copy)),
+                              Direction::kIngress});
+  };
+  send_copy("198.18.0.1", 0);
+  expect_no_alert_after(5 * kSecond);
+  send_copy("198.18.0.1", kSecond);
+  wait_for_alerts({"hep_late"});
+  send_copy("198.18.9.9", 0);
+  wait_for_alerts({"hep_unlisted_sender"});
+  expect_no_alert_after(6 * kMinute);
+}
+
+TEST_F(AlertTest, OnlySentRtpWithoutSignalingIsUnbound) {
+  const auto send_stream = [&](Direction direction) {
+    Endpoint source = make_endpoint("198.18.0.1", 20000);
+    Endpoint destination = make_endpoint("198.18.9.9", 30000);
+    if (direction == Direction::kIngress) std::swap(source, destination);
+    for (uint32_t index = 0; index < 500; ++index) {
+      rings["gateway"].packets.emplace(
+          cluster->get_time() + kSecond + index * 100 * kMillisecond,
+          ScheduledPacket{make_udp_frame(source, destination, make_rtp_packet(source.port, index, index)),
+                          direction});
+    }
+  };
+  send_stream(Direction::kIngress);
+  expect_no_alert_after(50 * kSecond);
+  send_stream(Direction::kEgress);
+  wait_for_alerts({"unbound_rtp"});
+  expect_no_alert_after(90 * kSecond);
 }
 
 TEST_F(AlertTest, FullTableOfIpFragments) {

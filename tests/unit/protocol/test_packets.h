@@ -85,7 +85,8 @@ inline Flow make_ipv6_flow() { return make_flow("[2001:db8::1]:5060", "[2001:db8
 
 // `flow` must be IPv4.
 inline std::string encode_hep(const Flow& flow, const std::string& payload,
-                              const std::string& correlation_id = "", int payload_chunk_type = 15) {
+                              const std::string& correlation_id = "", int payload_chunk_type = 15,
+                              Timestamp time = 0) {
   std::string chunks;
   const auto add_chunk = [&](int type, std::string_view value) {
     (chunks += encode_integer(type, 4) + encode_integer(6 + value.size(), 2)) += value;
@@ -94,6 +95,10 @@ inline std::string encode_hep(const Flow& flow, const std::string& payload,
   add_chunk(4, as_text(flow.destination.address.bytes).substr(12));
   add_chunk(7, encode_integer(flow.source.port, 2));
   add_chunk(8, encode_integer(flow.destination.port, 2));
+  if (time != 0) {
+    add_chunk(9, encode_integer(time / kSecond, 4));
+    add_chunk(10, encode_integer(time % kSecond, 4));
+  }
   add_chunk(17, correlation_id);
   add_chunk(payload_chunk_type, payload);
   return "HEP3" + encode_integer(6 + chunks.size(), 2) + chunks;

@@ -42,7 +42,7 @@ TrackerFixture::TrackerFixture() {
 
 std::unique_ptr<Tracker> TrackerFixture::make_tracker(const std::string& name) const {
   TrackerOptions options{name, 0, {{"X-Operator-Parent"}, {".out"}}};
-  options.hep_senders = {*parse_ip_prefix(name == "tap" ? "198.18.0.0/15" : "198.18.8.0/24")};
+  options.input.hep_senders = {*parse_ip_prefix(name == "tap" ? "198.18.0.0/15" : "198.18.8.0/24")};
   return std::make_unique<Tracker>(options, name == "tap" ? std::make_shared<Topology>() : topology_);
 }
 

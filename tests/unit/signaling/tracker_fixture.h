@@ -67,6 +67,11 @@ class TrackerFixture : public testing::Test {
                      const std::string& method = "INVITE") {
     send_datagram(dialog.flow.get_reverse(), dialog.format_message(method, status, sdp));
   }
+  // Returns a HEP packet that is on time if it is sent next.
+  std::string encode_copy(const Flow& flow, const std::string& payload,
+                          const std::string& correlation_id = "", int payload_chunk_type = 15) const {
+    return encode_hep(flow, payload, correlation_id, payload_chunk_type, now);
+  }
   // The caller and the gateway use port 4000 and 6000, and the relay faces them with 30000 and 30002.
   void offer_call();
   void answer_call();

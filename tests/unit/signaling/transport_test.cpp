@@ -30,14 +30,15 @@ TEST_F(TransportTest, OutgoingTlsHopWithoutHepGivesGap) {
 TEST_F(TransportTest, HepCopyReplacesTlsHopAndMayDuplicateOtherHops) {
   outgoing.headers = "Via: SIP/2.0/TLS caller\r\n";
   const std::string invite = outgoing.format_invite(format_sdp("198.18.1.9:30002"));
-  send_datagram(kCollectorHop, encode_hep(kCallerHop, incoming.format_invite(format_sdp("198.18.0.1:4000"))));
+  send_datagram(kCollectorHop,
+                encode_copy(kCallerHop, incoming.format_invite(format_sdp("198.18.0.1:4000"))));
   send_datagram(kGatewayHop, invite);
   send_response(outgoing, 200, format_sdp("198.18.1.2:6000"));
-  send_datagram(kCollectorHop, encode_hep(kGatewayHop, invite));
+  send_datagram(kCollectorHop, encode_copy(kGatewayHop, invite));
   send_datagram(kCollectorHop,
-                encode_hep(kCallerHop.get_reverse(),
-                           incoming.format_message("INVITE", 200, format_sdp("198.18.1.9:30000"))));
-  send_datagram(kCollectorHop, encode_hep(kCallerHop, "{}", "a"));
+                encode_copy(kCallerHop.get_reverse(),
+                            incoming.format_message("INVITE", 200, format_sdp("198.18.1.9:30000"))));
+  send_datagram(kCollectorHop, encode_copy(kCallerHop, "{}", "a"));
   EXPECT_THAT(get_open_bindings("relay"), ElementsAre("30000-4000", "30002-6000"));
   EXPECT_THAT(get_gap_reasons("proxy", incoming), IsEmpty());
   EXPECT_EQ(get_leg_state("proxy", incoming).attempts_size(), 2);
@@ -46,10 +47,10 @@ TEST_F(TransportTest, HepCopyReplacesTlsHopAndMayDuplicateOtherHops) {
 
 TEST_F(TransportTest, HepPayloadWithSeveralMessagesIsWithheldIfTheirCallsDiffer) {
   const TestDialog other{kCallerHop, "b"};
-  send_datagram(kCollectorHop, encode_hep(kCallerHop, incoming.format_invite() + incoming.format_invite()));
+  send_datagram(kCollectorHop, encode_copy(kCallerHop, incoming.format_invite() + incoming.format_invite()));
   EXPECT_THAT(get_gap_reasons("proxy", incoming), IsEmpty());
   send_datagram(kCollectorHop,
-                encode_hep(kCallerHop, incoming.format_invite() + "\r\n" + other.format_invite()));
+                encode_copy(kCallerHop, incoming.format_invite() + "\r\n" + other.format_invite()));
   EXPECT_EQ(count_packets("proxy", incoming), 1u);
   EXPECT_EQ(count_packets("proxy", other), 0u);
   for (const TestDialog& dialog : {incoming, other})
@@ -59,7 +60,7 @@ TEST_F(TransportTest, HepPayloadWithSeveralMessagesIsWithheldIfTheirCallsDiffer)
 TEST_F(TransportTest, HepCopiesOfAudioAndKeysAreNotSignaling) {
   send_invite(incoming);
   for (const auto& [protocol_type, packet_count] : {std::pair(4, 1u), {103, 1u}, {100, 2u}}) {
-    const std::string chunks = encode_hep(kCallerHop, "{}", "a").substr(6) + encode_integer(11, 4) +
+    const std::string chunks = encode_copy(kCallerHop, "{}", "a").substr(6) + encode_integer(11, 4) +
                                encode_integer(7, 2) + encode_integer(protocol_type, 1);
     send_datagram(kCollectorHop, "HEP3" + encode_integer(6 + chunks.size(), 2) + chunks);
     EXPECT_EQ(count_packets("proxy", incoming), packet_count) << protocol_type;
@@ -123,7 +124,7 @@ TEST_F(TransportTest, LongCallIdsAreComparedInFullAndRecordedAsUtf8) {
 }
 
 TEST_F(TransportTest, HepWithTheIdentifierEep1IsRead) {
-  const std::string packet = encode_hep(kCallerHop, incoming.format_invite()).replace(0, 4, "EEP1");
+  const std::string packet = encode_copy(kCallerHop, incoming.format_invite()).replace(0, 4, "EEP1");
   send_datagram(kCollectorHop, packet);
   send_frame(kCollectorHop, kCollectorHop.build_tcp(1, packet + packet));
   EXPECT_EQ(count_packets("proxy", incoming), 2u);
@@ -133,7 +134,7 @@ TEST_F(TransportTest, HepOfAnUnlistedHostIsIgnored) {
   send_invite(incoming);
   const auto send_copies = [&](const std::string& sender) {
     for (const std::string& payload : {incoming.format_message("INFO", 0), std::string("{}")})
-      send_datagram(make_flow(sender, "198.18.1.1:9060"), encode_hep(kCallerHop, payload, incoming.call_id));
+      send_datagram(make_flow(sender, "198.18.1.1:9060"), encode_copy(kCallerHop, payload, incoming.call_id));
     return count_packets("proxy", incoming);
   };
   EXPECT_EQ(send_copies("198.18.7.1:9060"), 1u);
@@ -142,24 +143,24 @@ TEST_F(TransportTest, HepOfAnUnlistedHostIsIgnored) {
   EXPECT_THAT(get_gap_reasons("proxy", incoming), IsEmpty());
 }
 
-std::string encode_compressed_hep(const std::string& message) {
+std::string encode_compressed_hep(const std::string& message, Timestamp time) {
   uLongf size = compressBound(message.size());
   Bytes compressed(size);
   compress(compressed.data(), &size, as_bytes(message).data(), message.size());
-  return encode_hep(kCallerHop, std::string(as_text(compressed).substr(0, size)), "", 16);
+  return encode_hep(kCallerHop, std::string(as_text(compressed).substr(0, size)), "", 16, time);
 }
 
 TEST_F(TransportTest, CompressedHepIsSignalingEvenIfItHoldsAKey) {
   const std::string key_line = "a=crypto:1 AES_CM_128_HMAC_SHA1_80 inline:" + std::string(40, 'k') + "\r\n";
   for (const std::string& line : {std::string(), key_line})
     send_datagram(kCollectorHop,
-                  encode_compressed_hep(incoming.format_invite(format_sdp("198.18.1.9:30000", line))));
+                  encode_compressed_hep(incoming.format_invite(format_sdp("198.18.1.9:30000", line)), now));
   ASSERT_EQ(count_packets("proxy", incoming), 2u);
   EXPECT_FALSE(nodes["proxy"].packets[0].is_media);
   EXPECT_FALSE(nodes["proxy"].packets[1].is_media);
   EXPECT_THAT(get_open_bindings("relay"), ElementsAre("30000-0"));
   EXPECT_THAT(get_gap_reasons("proxy", incoming), IsEmpty());
-  send_datagram(kCollectorHop, encode_hep(kCallerHop, "damaged", "", 16));
+  send_datagram(kCollectorHop, encode_copy(kCallerHop, "damaged", "", 16));
   advance_time(2 * kSecond);
   EXPECT_THAT(get_gap_reasons("proxy", incoming), ElementsAre("undecoded_traffic"));
 }
@@ -204,7 +205,7 @@ TEST_F(TransportTest, TlsRecordGivesAGapOnlyToCallsThatLackASideAtThatTime) {
 }
 
 TEST_F(TransportTest, TlsRecordGivesNoGapOnANodeWithHep) {
-  send_datagram(kCollectorHop, encode_hep(kCallerHop, incoming.format_invite()));
+  send_datagram(kCollectorHop, encode_copy(kCallerHop, incoming.format_invite()));
   send_frame(kTlsHop, kTlsHop.build_tcp(0, kTlsRecord));
   send_response(incoming, 200);
   EXPECT_THAT(get_gap_reasons("proxy", incoming), IsEmpty());
@@ -213,7 +214,7 @@ TEST_F(TransportTest, TlsRecordGivesNoGapOnANodeWithHep) {
 TEST_F(TransportTest, TlsRecordGivesNoGapIfTheOtherNodeHasHep) {
   const Flow tls_hop = make_flow("198.18.1.1:41000", "198.18.1.2:5061");
   send_invite(outgoing);
-  send_datagram(kCollectorHop, encode_hep(tls_hop, TestDialog{tls_hop, "b"}.format_invite()));
+  send_datagram(kCollectorHop, encode_copy(tls_hop, TestDialog{tls_hop, "b"}.format_invite()));
   send_frame(tls_hop.get_reverse(), tls_hop.get_reverse().build_tcp(0, kTlsRecord));
   send_response(outgoing, 200);
   EXPECT_THAT(get_gap_reasons("gateway", outgoing), IsEmpty());
@@ -225,7 +226,7 @@ TEST_F(TransportTest, B2buaWhoseTlsLegOnlyAnotherNodeReadsHasAGap) {
   const TestDialog sent = make_unrelated_dialog(received.flow.get_reverse(), "c");
   send_invite(received);
   for (const Flow& flow : {tls_hop, tls_hop.get_reverse()}) send_frame(flow, flow.build_tcp(0, kTlsRecord));
-  send_datagram(kCollectorHop, encode_hep(tls_hop, TestDialog{tls_hop, "b"}.format_invite()));
+  send_datagram(kCollectorHop, encode_copy(tls_hop, TestDialog{tls_hop, "b"}.format_invite()));
   send_response(received, 200);
   send_invite(sent);
   for (const TestDialog& dialog : {received, sent})
@@ -262,15 +263,13 @@ TEST_F(TopologyHidingTest, AnswerThatIsNotForwardedRevealsTheCallerAfterALoss) {
   EXPECT_THAT(get_gap_reasons("proxy", masked), ElementsAre("encrypted"));
 }
 
-// An expected failure; see journal/bugs/topology-hiding-tls-no-gap.md.
-TEST_F(TopologyHidingTest, CallerBehindRemovedViasHasNoGapAfterALoss) {
+TEST_F(TopologyHidingTest, CallerBehindRemovedViasHasAGapAfterALoss) {
   lose_signaling();
   allocate_relay_port();
   send_invite(outgoing, format_sdp("198.18.1.9:30002"));
   send_response(outgoing, 200, format_sdp("198.18.1.2:6000"));
   send_request(outgoing, "ACK");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_gap_reasons("proxy", outgoing), ElementsAre("encrypted")),
-                          "encrypted");
+  EXPECT_THAT(get_gap_reasons("proxy", outgoing), ElementsAre("encrypted"));
 }
 
 TEST_F(TopologyHidingTest, RelaySessionRevealsTheCalleeAfterALoss) {
@@ -317,7 +316,7 @@ TEST_F(TransportTest, HepReportWhoseQueriesArriveAfterItsCallWasRemovedIsInAGap)
   send_response(incoming, 200);
   advance_time(5 * kSecond);
   send_datagram(make_flow("198.18.1.2:9060", "198.18.0.9:9060"),
-                encode_hep(kCarrierHop, "{}", incoming.call_id));
+                encode_copy(kCarrierHop, "{}", incoming.call_id));
   send_request(incoming, "BYE");
   for (int second = 0; second < 120; ++second) advance_time(kSecond);
   delays_peer_items = false;
@@ -375,7 +374,7 @@ TEST_F(TransportTest, HepReportWhoseQueriesAreLostHasNoGap) {
   advance_time(5 * kSecond);
   for (const bool is_partitioned : {false, true}) {
     delays_peer_items = is_partitioned;
-    send_datagram(reports, encode_hep(kCarrierHop, "{}", incoming.call_id));
+    send_datagram(reports, encode_copy(kCarrierHop, "{}", incoming.call_id));
     for (int second = 0; second < 60; ++second) advance_time(kSecond);
     ASSERT_EQ(count_packets("gateway", incoming), 1u);
   }

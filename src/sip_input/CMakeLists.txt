@@ -1,0 +1,1 @@
+callcap_add_module(sip_input DEPENDS callcap_protocol)

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <map>
+
+#include "base/loss_history.h"
+
+namespace callcap {
+
+// The times for which the copies of all messages of one HEP sender have arrived on time.
+struct HepCoverage {
+  Timestamp watermark = 0;  // The copies of later messages may be delayed.
+  LossHistory outages;
+
+  bool covers_range(const TimeRange& range) const {
+    return range.end <= watermark && !outages.overlaps(range);
+  }
+  void serialize(auto& archive) { archive(watermark, outages); }
+};
+
+using HepCoverageBySender = std::map<uint32_t, HepCoverage>;
+
+}  // namespace callcap
