@@ -5,7 +5,7 @@ import tempfile
 from pathlib import Path
 
 from tests.carrier.capture_files import read_dumps
-from tests.carrier.judge import CallJudge
+from tests.carrier.judge import CallJudge, check_handovers
 from tests.carrier.network import MAX_CLOCK_OFFSET_MS
 from tests.carrier.parallel import map_in_processes
 from tools.harness.processes import CALLCAP, run_command
@@ -24,7 +24,7 @@ def judge_live_answers(recording):
             judge.judge_dumps(last_dumps)
         return judge.verdict
 
-    return map_in_processes(judge_call, sorted(recording.records))
+    return check_handovers(map_in_processes(judge_call, sorted(recording.records)))
 
 
 def judge_split_output(recording):
@@ -42,4 +42,4 @@ def judge_split_output(recording):
         for dump in read_dumps(Path(output_directory)):
             for call_id in dump.manifest["call_ids"]:
                 dumps_by_call_id[call_id].append(dump)
-        return map_in_processes(judge_call, sorted(recording.records))
+        return check_handovers(map_in_processes(judge_call, sorted(recording.records)))

@@ -21,6 +21,20 @@ class Verdict:
     # The calls whose packets are in this call's dump.
     foreign_calls: set = field(default_factory=set)
     seal_delay_seconds: float = 0
+    # Observations of a handover, as (interface, frame): those that the dump lacks outside its gaps, and those
+    # of the sender's other calls that it has.
+    handed_over: set = field(default_factory=set)
+    taken_over: set = field(default_factory=set)
+
+
+def check_handovers(verdicts):
+    """Adds a violation for each call whose observations of a handover are in no dump and in none of its gaps."""
+    taken_over = set().union(*(verdict.taken_over for verdict in verdicts))
+    for verdict in verdicts:
+        if lost := verdict.handed_over - taken_over:
+            verdict.counts["silent_loss"] += len(lost)
+            verdict.violations["silent_loss/handover"] = f"{len(lost)} on {sorted({key[0] for key in lost})}"
+    return verdicts
 
 
 class CallJudge:
@@ -90,7 +104,9 @@ class CallJudge:
                 self.add_observation("duplicate", interface, time_us / 1e6, frame)
             elif segments := self.find_shared_segments(interface, frame):
                 missing_segments -= segments
-            elif (interface, frame) not in tolerated:
+            elif (interface, frame) in tolerated:
+                self.verdict.taken_over.add((interface, frame))
+            else:
                 self.add_foreign_packet(interface, time_us / 1e6, frame)
         gaps = [
             (
@@ -131,17 +147,18 @@ class CallJudge:
             )
 
     def add_missing_packet(self, interface, offset, gaps):
-        if self.recording.is_optional(self.call, interface, offset):
-            self.verdict.counts["omitted_optional"] += 1
-            return
         pcap_file, node = self.recording.files[interface], interface.partition("/")[0]
         unix_time = pcap_file.get_time(offset)
         reason = next(
             (reason for name, start, end, reason in gaps if name == node and start <= unix_time <= end), None
         )
-        self.add_observation(
-            "in_gap" if reason else "silent_loss", interface, unix_time, pcap_file.get_frame(offset), reason
-        )
+        frame = pcap_file.get_frame(offset)
+        if reason and self.recording.is_optional(self.call, interface, offset):
+            self.verdict.counts["optional_in_gap"] += 1
+        elif not reason and self.recording.is_handed_over(self.call, unix_time, frame):
+            self.verdict.handed_over.add((interface, frame))
+        else:
+            self.add_observation("in_gap" if reason else "silent_loss", interface, unix_time, frame, reason)
 
     def add_observation(self, category, interface, unix_time, frame, detail=None, flow_suffix=""):
         protocol = frames.get_protocol_name(frame)

@@ -115,14 +115,15 @@ class Recording:
             and int.from_bytes(frame[46:50]) not in record["callee_ssrcs"] + previous["callee_ssrcs"]
         )
 
+    def is_handed_over(self, call, unix_time, frame):
+        return any(self.is_in_handover(later_call, unix_time, frame) for later_call in (call, call + 1))
+
     def is_optional(self, call, interface, offset):
-        """Returns whether the dump of `call` is exact both with and without this observation of the call."""
+        """Returns whether this observation of `call` is also part of another call's session."""
         unix_time, frame = self.files[interface].get_time(offset), self.files[interface].get_frame(offset)
         holders = self.relay_sessions.find_holders(frames.get_source(get_media_frame(frame)), unix_time)
         is_forwarded_by_other_call = bool(holders) and call not in holders
-        return is_forwarded_by_other_call or any(
-            self.is_in_handover(later_call, unix_time, frame) for later_call in (call, call + 1)
-        )
+        return is_forwarded_by_other_call or self.is_handed_over(call, unix_time, frame)
 
     def read_tolerated_frames(self, call):
         """Yields, like read_frames, the observations of its sender's other calls that `call` may have."""

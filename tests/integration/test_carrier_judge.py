@@ -14,7 +14,7 @@ from synthetic_call import START_SECONDS, SyntheticCall, encode_udp
 from tests.carrier.capture_files import read_dumps
 from tests.carrier.findings import find_wrong_findings
 from tests.carrier.frames import get_protocol_name
-from tests.carrier.judge import CallJudge
+from tests.carrier.judge import CallJudge, check_handovers
 from tests.carrier.labels import FileLabeler, SentPackets
 from tests.carrier.media import CONSTANT_SSRC
 from tests.carrier.recording import Recording
@@ -56,6 +56,26 @@ def calls(tmp_path):
 
 def test_exact_dumps_have_no_violation(calls):
     assert calls.healthy.get_categories() == calls.faulty.get_categories() == set()
+
+
+def test_packet_in_another_session_needs_a_gap(calls, monkeypatch):
+    monkeypatch.setattr(Recording, "is_optional", lambda *_: True)
+    calls.healthy.packets.remove(calls.healthy.rtp_packet)
+    assert calls.healthy.get_categories() == {"silent_loss"}
+
+
+@pytest.mark.parametrize("is_in_other_dump", [False, True])
+def test_packet_of_a_handover_needs_a_dump_or_a_gap(calls, monkeypatch, is_in_other_dump):
+    packet = calls.healthy.rtp_packet
+    monkeypatch.setattr(Recording, "is_handed_over", lambda *_: True)
+    monkeypatch.setattr(Recording, "read_tolerated_frames", lambda *_: [(packet[0], 0, packet.frame)])
+    calls.healthy.packets.remove(packet)
+    calls.faulty.packets += [packet] * is_in_other_dump
+    assert calls.healthy.get_categories() == calls.faulty.get_categories() == set()
+
+    verdict, _ = check_handovers([calls.healthy.judge.verdict, calls.faulty.judge.verdict])
+
+    assert list(verdict.violations) == ([] if is_in_other_dump else ["silent_loss/handover"])
 
 
 def test_packet_of_other_call_is_foreign(calls):
