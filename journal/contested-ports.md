@@ -32,6 +32,24 @@ These rounds are too few to show a benefit: 0.4.0 has about one incident in 15,0
 | A stale sender behind a NAT runs through the port's next call, whose party is silent | Ten seconds in that call made it the call's party | That holds only for the socket that the call announced. Another must stop with the call |
 | A silent proxy of another site sends a short call on the addresses of one that has just ended | No watermark is awaited from other sites | The stream is withheld, unless the node sees the port's signaling itself |
 
+## Removing packets
+
+`test_split_removed_packets.py` removes messages or packets from six calls on two ports, without reporting a loss. With a fifth of all SIP removed, 15 of 60 seeds failed.
+
+| Input | Cause | Now |
+|---|---|---|
+| A call without a captured BYE got the next call's media | It had both addresses, and the next call, behind a NAT, only the host | A host match that starts with its binding supersedes a call whose media has stopped |
+| The same, if the next call's answer is missing too | A received offer was no candidate for what its sender sent | It is one if the node replies on that flow |
+| A call gets the stream of the next call on its addresses, whose INVITE is missing | The stream begins under 0.5 s after its own | Open. `test_call_without_a_captured_invite_stays_out_of_the_previous_one` expects the failure |
+| The answer is missing | The ACK and BYE neither end the offer nor give a gap | [Open](bugs/missing-answer-gives-no-gap.md) |
+
+A relay's report from a port that it disclosed 2 s later was the silent loss of round 51003. That call is now a candidate. With these changes, the three rounds have
+1,212 observations in gaps (0.014%), and no silent loss. Three attempts failed:
+
+- Treating a pause of 0.2 s as the end of the party's stream eliminated a call whose relay played an announcement from an earlier port. 41 packets were lost without a gap.
+- Making the timing unknown after that pause put over 0.1% of the observations in gaps in the random mixes of `test_split_properties.py`, and failed 8 tests.
+- Making the timing of every former port unknown withheld 0.186% of round 51002.
+
 ## What was not done
 
 - **Deleting the rule for streams that start just after a call's end.** A node that sees the port's SIP or relay control knows every call on it, so the rule is

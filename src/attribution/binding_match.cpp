@@ -84,7 +84,9 @@ bool can_be_latched(const RangeContext& context, const MediaBinding& binding) {
     if (other->key.kind == StreamKind::kIcmp || other->key.source != context.key.destination ||
         other->key.destination != context.key.source || other->first_time > context.start + kEarlyMediaTime)
       return false;
-    return std::ranges::any_of(other->find_range(context.start).verdict.get_affected_legs(),
+    // The answer that announces the port can be missing.
+    return !binding.has_local() ||
+           std::ranges::any_of(other->find_range(context.start).verdict.get_affected_legs(),
                                [&](const LegId& leg) { return binding.call.has_leg(leg); });
   });
 }
@@ -146,6 +148,18 @@ void add_matches(const RangeContext& context, bool is_source, BindingMatches& ma
           (is_source || can_be_latched(context, *binding)))
         add_match(binding);
     }
+  }
+}
+
+// A relay can send a report from a port long before it discloses that port, to whichever sender reached it.
+void add_undisclosed_port_matches(const RangeContext& context, BindingMatches& matches) {
+  if (context.key.kind != StreamKind::kRtcp || context.stream.is_received ||
+      std::ranges::any_of(matches, &BindingMatch::is_current))
+    return;
+  for (const MediaBinding* binding : context.bindings.find_bindings(context.key.source)) {
+    if (binding->call_start != 0 && context.start >= binding->call_start &&
+        context.run_end + kEarlyMediaTime < binding->range.start)
+      matches.push_back({binding, Phase::kUpcoming, AddressMatch::kLocalOnly, true, binding->call.time});
   }
 }
 
@@ -232,8 +246,12 @@ bool is_port_of_other_session(const RangeContext& context, const BindingMatches&
 
 // True if the call of `older` may have ended without a BYE before `newer` announced its address.
 bool is_abandoned(const RangeContext& context, const BindingMatch& older, const BindingMatch& newer) {
+  // A NAT can give the party of the next call the address that the previous one announced.
+  const bool can_be_translated = newer.address == AddressMatch::kHost && newer.has_local_address() &&
+                                 newer.phase == Phase::kActive &&
+                                 starts_with_binding(context, *newer.binding);
   if (older.has_both_addresses() && !newer.has_both_addresses() && !can_complete_pair(context, newer) &&
-      !(is_reassignment(older, newer) && newer.phase == Phase::kActive))
+      !can_be_translated && !(is_reassignment(older, newer) && newer.phase == Phase::kActive))
     return false;
   const MediaBinding& binding = *older.binding;
   if (older.address == AddressMatch::kPeerOnly && !newer.binding->has_address(context.key.destination))
@@ -327,6 +345,7 @@ BindingMatches match_bindings(const RangeContext& context) {
   for (BindingMatch& match : matches) {
     if (is_port_of_other_session(context, matches, match)) match.address = AddressMatch::kPeerOnly;
   }
+  add_undisclosed_port_matches(context, matches);
   return matches;
 }
 

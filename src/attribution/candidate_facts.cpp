@@ -241,8 +241,8 @@ bool CandidateInspector::is_hold_confirmed(const BindingMatch& match) const {
   const MediaBinding& binding = *match.binding;
   const EvidenceCoverage& coverage = context_.coverage;
   const Timestamp start = context_.start;
-  if (match.phase == Phase::kUpcoming && !match.has_both_addresses() && context_.is_rtp() &&
-      context_.run_end + kTimeTolerance < binding.range.start) {
+  if (match.phase == Phase::kUpcoming && !match.has_both_addresses() && key_.has_ssrc() &&
+      context_.run_end + (context_.is_rtp() ? kTimeTolerance : kEarlyMediaTime) < binding.range.start) {
     return false;
   }
   if (may_follow_hep_stall(context_, match)) return false;

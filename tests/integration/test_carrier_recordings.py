@@ -16,6 +16,7 @@ ARCHIVE_DIRECTORY = Path(__file__).parents[1] / "carrier/recordings"
     ("early-rtcp-to-offer-with-mux", set()),
     ("icmp-errors-after-short-call", set()),
     ("relay-forwards-foreign-stun", set()),
+    ("relay-reports-from-undisclosed-port", {"in_gap/icmp-early-ambiguous", "in_gap/rtcp-early-ambiguous"}),
     ("relay-loses-session-and-reuses-port",
      {"in_gap/rtcp-answered-ambiguous", "in_gap/rtp-answered-ambiguous"}),
 ])
