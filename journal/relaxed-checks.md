@@ -96,9 +96,11 @@ It rejected these:
 These are still in the tests.
 
 - The simulation counts two failed domains as an outage of every node. In a plan with any limit, any node may shed any call.
-- The carrier judge lets two kinds of packet be missing without a gap: those of a sender's handover to its next call, and a stale
-  sender's packets that a relay forwards in another call's session. It counts them as `omitted_optional`.
 - A `not_found` answer with over 100 outages needs none that covers the call.
+
+The carrier judge also let two kinds of packet be missing without a gap: those of a sender's handover to its next call, and a stale sender's
+packets that a relay forwards in another call's session. The first must now be in a gap or in the other call's dump, and the second in a gap. Three
+recorded rounds passed that at once. Their 1,444 such packets in gaps, 0.017% of the observations, still do not count towards the 0.1% limit.
 
 ## Two corrections of the simulation's checks
 

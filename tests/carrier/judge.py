@@ -61,6 +61,7 @@ class CallJudge:
             return
         dump = max(dumps, key=lambda dump: dump.manifest["packet_count"])
         self.flows.clear()
+        self.verdict.taken_over.clear()
         self.check_legs(dump.manifest["call_ids"])
         self.check_packets(dump)
         self.verdict.violations.update(

@@ -78,6 +78,16 @@ def test_packet_of_a_handover_needs_a_dump_or_a_gap(calls, monkeypatch, is_in_ot
     assert list(verdict.violations) == ([] if is_in_other_dump else ["silent_loss/handover"])
 
 
+def test_superseded_dump_excuses_no_packet_of_a_handover(calls, monkeypatch):
+    packet = calls.healthy.rtp_packet
+    monkeypatch.setattr(Recording, "read_tolerated_frames", lambda *_: [(packet[0], 0, packet.frame)])
+    calls.faulty.packets.append(packet)
+    calls.faulty.get_categories()
+    calls.faulty.packets.remove(packet)
+    calls.faulty.get_categories()
+    assert calls.faulty.judge.verdict.taken_over == set()
+
+
 def test_packet_of_other_call_is_foreign(calls):
     calls.faulty.packets.append(calls.healthy.rtp_packet)
     assert calls.faulty.get_categories() == {"foreign_packet"}
