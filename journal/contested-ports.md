@@ -44,7 +44,7 @@ These rounds are too few to show a benefit: 0.4.0 has about one incident in 15,0
 | The answer is missing | The ACK and BYE neither end the offer nor give a gap | [Open](bugs/missing-answer-gives-no-gap.md) |
 
 A relay's report from a port that it disclosed 2 s later was the silent loss of round 51003. That call is now a candidate. With these changes, the three rounds have
-1,212 observations in gaps (0.014%), and no silent loss. Three attempts failed:
+1,112 observations in gaps (0.013%), and no silent loss. Another 1,210 (0.014%) that are part of two calls are in gaps, and outside the limit. Three attempts failed:
 
 - Treating a pause of 0.2 s as the end of the party's stream eliminated a call whose relay played an announcement from an earlier port. 41 packets were lost without a gap.
 - Making the timing unknown after that pause put over 0.1% of the observations in gaps in the random mixes of `test_split_properties.py`, and failed 8 tests.

@@ -100,7 +100,7 @@ These are still in the tests.
 
 The carrier judge also let two kinds of packet be missing without a gap: those of a sender's handover to its next call, and a stale sender's
 packets that a relay forwards in another call's session. The first must now be in a gap or in the other call's dump, and the second in a gap. Three
-recorded rounds passed that at once. Their 1,444 such packets in gaps, 0.017% of the observations, still do not count towards the 0.1% limit.
+recorded rounds passed that at once. Their 1,210 such packets in gaps, 0.014% of the observations, still do not count towards the 0.1% limit.
 
 ## Two corrections of the simulation's checks
 

@@ -28,7 +28,7 @@ class Verdict:
 
 
 def check_handovers(verdicts):
-    """Adds a violation for each call whose observations of a handover are in no dump and in none of its gaps."""
+    """Adds a violation for each call with observations of a handover in no dump and none of its gaps."""
     taken_over = set().union(*(verdict.taken_over for verdict in verdicts))
     for verdict in verdicts:
         if lost := verdict.handed_over - taken_over:
