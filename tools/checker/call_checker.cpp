@@ -7,6 +7,7 @@
 #include <set>
 
 #include "checker/expected_dump.h"
+#include "checker/named_nodes.h"
 #include "checker/other_calls.h"
 #include "checker/pcapng_reader.h"
 #include "traffic/fault_labels.h"
@@ -66,7 +67,8 @@ class CallChecker {
     gaps_ = answer.gaps;
     match_packets(packets);
     check_order();
-    check_losses(answer.gaps);
+    if (!answer.possible_gaps.empty()) named_nodes_ = find_named_nodes(topology_, packets);
+    check_losses(answer.gaps, answer.possible_gaps);
     for (const ReportedGap& gap : answer.gaps) check_gap(gap);
     check_legs(answer.call_ids);
     check_seal_delay(answer.sealed_at - start_time_ - plan_.end);
@@ -378,7 +380,15 @@ class CallChecker {
            (observation.time <= call.setup_end + kSecond || call.has_feature(Feature::kTransfer));
   }
 
-  void check_losses(const std::vector<ReportedGap>& gaps) {
+  // A possible gap counts only during a real outage of a node that no packet of the dump names.
+  bool is_in_possible_gap(const ExpectedObservation& observation, const ReportedGap& gap) const {
+    return !named_nodes_.contains(topology_.get_points()[observation.tap.point_index].node_index) &&
+           may_be_inside(observation, gap.window) &&
+           std::ranges::any_of(options_.outages,
+                               [&](const NodeWindow& outage) { return may_be_inside(observation, outage); });
+  }
+
+  void check_losses(const std::vector<ReportedGap>& gaps, const std::vector<ReportedGap>& possible_gaps) {
     std::vector<ReportedGap> explained_gaps;
     std::vector<ReportedGap> unexplained_gaps;
     for (const ReportedGap& gap : gaps)
@@ -402,7 +412,10 @@ class CallChecker {
         has_explained_message_gap_ |= is_explained;
         has_signaling_outage_ |= std::ranges::any_of(
             options_.outages, [&](const NodeWindow& outage) { return may_be_inside(observation, outage); });
-      } else if (!is_unrecognizable(observation)) {
+      } else if (!is_unrecognizable(observation) &&
+                 std::ranges::none_of(possible_gaps, [&](const ReportedGap& gap) {
+                   return is_in_possible_gap(observation, gap);
+                 })) {
         add_violation(Violation::kSilentLoss, describe_observation(observation));
       }
     }
@@ -492,6 +505,7 @@ class CallChecker {
   Microseconds tolerance_;
 
   std::vector<ReportedGap> gaps_;
+  std::set<int> named_nodes_;  // Set only if the manifest has possible gaps.
   std::vector<ExpectedObservation> expected_;
   std::vector<int> dump_positions_;  // Of each expected observation.
   // A message was lost in an outage and is inside a gap. The manifest may then lack a leg.

@@ -39,6 +39,7 @@ void parse_manifest(const json& manifest, ReportedCall& call) {
   call.sealed_at = parse_time(manifest, "sealed_at");
   call.packet_count = manifest.at("packet_count");
   call.gaps = parse_gaps(manifest.at("gaps"));
+  call.possible_gaps = parse_gaps(manifest.value("possible_gaps", json::array()));
   for (const json& finding : manifest.at("findings")) {
     call.findings.push_back(
         {finding.at("kind"), get_optional_text(finding, "node"), get_optional_text(finding, "direction")});

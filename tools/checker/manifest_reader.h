@@ -30,6 +30,7 @@ struct ReportedCall {
   Microseconds sealed_at = 0;
   uint64_t packet_count = 0;
   std::vector<ReportedGap> gaps;  // In state not_found, the outages.
+  std::vector<ReportedGap> possible_gaps;
   bool has_unlisted_outages = false;
   std::vector<FaultLabel> findings;
   std::vector<ReportedCall> matches;  // In state multiple_matches.

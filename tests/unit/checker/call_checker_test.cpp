@@ -177,6 +177,74 @@ TEST_F(CallCheckerTest, GapCoversOnlyItsNodeAndTimeRange) {
                                          remove_packets("gw1", 7100 * kMillisecond, 8 * kSecond));
 }
 
+// The dump has only the caller's INVITE on proxy1, which names no other node. gw1 has no gap.
+class PossibleGapCheckTest : public CallCheckerTest {
+ protected:
+  PossibleGapCheckTest() : all_packets_(packets_) {
+    gateway_packet_count_ = remove_packets("gw1", 0, plan_.end);
+    packets_.resize(1);
+    for (const char* node : {"proxy1", "relay1", "gw1"}) add_outage(node, 0, plan_.end);
+    add_gap("gw1", 0, plan_.end);
+    manifest_["possible_gaps"] = std::exchange(manifest_["gaps"], json::array());
+    for (const char* node : {"proxy1", "relay1"}) add_gap(node, 0, plan_.end);
+  }
+
+  // Restores the first packet of `node` that satisfies `predicate`.
+  void restore_packet(std::string_view node, const std::function<bool(const std::string&)>& predicate) {
+    const auto packet = std::ranges::find_if(all_packets_, [&](const Packet& candidate) {
+      return model_.get_topology().get_point_node(candidate.tap.point_index).name == node &&
+             predicate(candidate.frame);
+    });
+    ASSERT_NE(packet, all_packets_.end());
+    packets_.push_back(*packet);
+  }
+
+  const std::vector<Packet> all_packets_;
+  const Host gateway_ = model_.get_topology().get_nodes().back().core.host;
+  size_t gateway_packet_count_ = 0;
+};
+
+TEST_F(PossibleGapCheckTest, ExcusesThePacketsOfAnUnnamedNodeInItsOutage) {
+  EXPECT_TRUE(check_dump().violations.empty()) << check_dump().format_json();
+  manifest_["possible_gaps"].clear();
+  expect_only_violation(kSilentLoss, gateway_packet_count_);
+}
+
+TEST_F(PossibleGapCheckTest, ExcusesNothingWithoutAnOutage) {
+  options_.outages.pop_back();
+  expect_only_violation(kSilentLoss, gateway_packet_count_);
+}
+
+TEST_F(PossibleGapCheckTest, ExcusesNothingOnAnotherNode) {
+  manifest_["possible_gaps"][0]["node"] = "relay1";
+  expect_only_violation(kSilentLoss, gateway_packet_count_);
+}
+
+TEST_F(PossibleGapCheckTest, ExcusesNothingOutsideItsRange) {
+  manifest_["possible_gaps"][0]["end"] = format_time(6 * kSecond);
+  EXPECT_GT(check_dump().get_violation_count(kSilentLoss), 0u);
+}
+
+TEST_F(PossibleGapCheckTest, ExcusesNothingOnANodeWithAPacketInTheDump) {
+  restore_packet("gw1", [](const std::string& /*frame*/) { return true; });
+  expect_only_violation(kSilentLoss, gateway_packet_count_ - 1);
+}
+
+TEST_F(PossibleGapCheckTest, ExcusesNothingOnANodeWhoseAddressIsInAMessage) {
+  restore_packet("proxy1", [&](const std::string& frame) {
+    return frame.find(format_host(gateway_, false)) != std::string::npos;
+  });
+  expect_only_violation(kSilentLoss, gateway_packet_count_);
+}
+
+TEST_F(PossibleGapCheckTest, ExcusesNothingOnANodeThatExchangedMediaWithAnother) {
+  std::string address;
+  append_integer(address, gateway_, 4);
+  restore_packet("relay1",
+                 [&](const std::string& frame) { return frame.find(address) != std::string::npos; });
+  expect_only_violation(kSilentLoss, gateway_packet_count_);
+}
+
 TEST_F(CallCheckerTest, LimitsGapShareOutsideOutages) {
   const size_t removed_count = remove_packets("relay1", 6 * kSecond, 7 * kSecond);
   add_gap("relay1", 6 * kSecond, 7 * kSecond);
