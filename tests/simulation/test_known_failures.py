@@ -44,8 +44,3 @@ def test_withheld_stream_that_outlasts_its_call_gives_no_needless_gap() -> None:
 @EXPECTED_FAILURE
 def test_stream_that_outlasts_its_call_is_rarely_withheld() -> None:
     assert list_failures([run_plan(DIRECTORY / "6015090.json", 6015090)]) == []
-
-
-@EXPECTED_FAILURE
-def test_proxy_outage_gives_earlier_failed_calls_no_gap_on_other_nodes() -> None:
-    assert list_failures([run_plan(DIRECTORY / "failed_calls_before_proxy_outage.json", 1)]) == []

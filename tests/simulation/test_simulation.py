@@ -42,6 +42,7 @@ def test_invariants_hold_under_drawn_plans():
 @pytest.mark.parametrize("scenario, seeds", [
     (ORDINARY_CALLS, range(1, 151)),
     (DIFFICULT_CALLS, range(1, 151)),
+    (B2BUAS_AND_FAILURES, range(1, 11)),
     (ALL_FEATURES, [*range(1, 21), *range(21, 151, 5)]),
 ])
 def test_promises_hold_under_sequential_faults(scenario, seeds):
@@ -52,8 +53,7 @@ def test_promises_hold_under_sequential_faults(scenario, seeds):
     (range(1, 61), []),
     (range(1, 21), [DIFFICULT_CALLS]),
     (range(1, 6), [ALL_FEATURES]),
-    # test_known_failures.py has failed calls with a fault.
-    (range(1, 4), [B2BUAS_AND_FAILURES, "--fault-count", "0"]),
+    (range(1, 4), [B2BUAS_AND_FAILURES]),
     (range(1, 11), [ORDINARY_CALLS, "--overload"]),
     (range(1, 6), [ORDINARY_CALLS, "--sniffer-faults"]),
 ])

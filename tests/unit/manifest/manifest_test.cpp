@@ -12,6 +12,7 @@
 #include "manifest/manifest_id.h"
 #include "manifest/manifest_json.h"
 #include "manifest/media_expiry.h"
+#include "manifest/possible_gaps.h"
 #include "manifest/timeouts.h"
 #include "unit/manifest/test_records.h"
 
@@ -26,14 +27,18 @@ using testing::UnorderedElementsAre;
 constexpr Timestamp get_time(int64_t seconds) { return (1'800'000'000 + seconds) * kSecond; }
 
 // Each gap as "<node> <reason> <start second> <end second>".
-std::vector<std::string> describe_gaps(const pb::Manifest& manifest) {
+std::vector<std::string> describe_gap_list(const auto& gaps) {
   std::vector<std::string> descriptions;
-  for (const pb::ManifestGap& gap : manifest.gaps()) {
+  for (const pb::ManifestGap& gap : gaps) {
     descriptions.push_back(fmt::format("{} {} {} {}", gap.node(), gap.reason(),
                                        (gap.range().start() - get_time(0)) / kSecond,
                                        (gap.range().end() - get_time(0)) / kSecond));
   }
   return descriptions;
+}
+
+std::vector<std::string> describe_gaps(const pb::Manifest& manifest) {
+  return describe_gap_list(manifest.gaps());
 }
 
 class ManifestTest : public testing::Test {
@@ -99,6 +104,16 @@ class ManifestTest : public testing::Test {
     std::vector<const pb::Record*> pointers;
     for (const pb::Record& record : records) pointers.push_back(&record);
     return assemble_calls(pointers);
+  }
+
+  void set_traffic(const std::string& node, pb::Coverage::Traffic traffic) {
+    coverage[node].entries.front().set_traffic(traffic);
+  }
+
+  std::vector<std::string> describe_possible_gaps(int now_second = 20000) const {
+    const Call call = get_calls().at(0);
+    return describe_gap_list(find_possible_gaps(call, find_call_end(call, coverage), coverage,
+                                                build_manifests().at(0), get_time(now_second)));
   }
 
   std::vector<pb::Manifest> build_manifests(Timestamp sealed_at = get_time(20000)) const {
@@ -547,21 +562,28 @@ TEST_F(ShortMoveTest, MessageInADialogThatNoNodeSentGivesGap) {
   EXPECT_FALSE(has_gap_on_other());
 }
 
-// Each test expects the failure of a check of the right answer. README.md describes these known issues.
-using ShortMoveKnownIssueTest = ShortMoveTest;
-
-TEST_F(ShortMoveKnownIssueTest, MoveToANewOwnerGivesNoGapIfASecondFailureDestroysTheStreamRecord) {
+TEST_F(ShortMoveTest, MoveToANewOwnerIsAPossibleGapIfASecondFailureDestroysTheStreamRecord) {
+  EXPECT_THAT(describe_possible_gaps(), IsEmpty());
   records.pop_back();
   set_coverage("relay", {{-1000, 29}});
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_gap_on_other()), "has_gap_on_other");
+  EXPECT_THAT(describe_possible_gaps(), Contains("other node_down 10 20"));
 }
 
-TEST_F(ShortMoveKnownIssueTest, LostRelayControlGivesNoGap) {
+TEST_F(ShortMoveTest, RelayControlOnAnotherProxyIsInAPossibleGap) {
   // The relay received a command at second 15, and the proxy has no packet in that slice.
   records.emplace_back(leg.make_fragment("relay", get_time(15), 1))
       .mutable_fragment()
       ->clear_last_media_offset();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_gap_on_other()), "has_gap_on_other");
+  set_traffic("other", pb::Coverage::SIP);
+  EXPECT_THAT(describe_possible_gaps(), ElementsAre("other node_down 10 20"));
+}
+
+TEST_F(ShortMoveTest, MediaThatAnotherRelayDidNotForwardIsInAPossibleGap) {
+  set_traffic("other", pb::Coverage::MEDIA);
+  EXPECT_THAT(describe_possible_gaps(), IsEmpty());
+  add_rtp_stream("relay", 1399, 1).set_direction(static_cast<uint32_t>(Direction::kIngress));
+  EXPECT_FALSE(has_gap_on_other());
+  EXPECT_THAT(describe_possible_gaps(), ElementsAre("other node_down 10 20"));
 }
 
 TEST_F(ManifestTest, NodeThatMayHaveReplacedDeadOwnerUnnoticedHasGap) {
@@ -1616,64 +1638,94 @@ TEST_F(ManifestTest, OutageAfterTheLastCapturedPacketMayHideAReinvite) {
   EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("relay signaling_outage 10 86409"));
 }
 
+// The node "other" has had SIP, and is down from second -5 to 20.
 class FailoverTest : public ManifestTest {
  protected:
-  FailoverTest() { set_coverage("other", {{-1000, -5}, {20, 20000}}); }
+  FailoverTest() {
+    set_other_coverage({{-1000, -5}, {20, 20000}});
+    reject_call(503);
+  }
 
-  pb::LegRecord& reject_call(uint32_t status) {
+  void set_other_coverage(std::initializer_list<std::pair<int, int>> ranges) {
+    set_coverage("other", ranges);
+    set_traffic("other", pb::Coverage::SIP);
+  }
+
+  void reject_call(uint32_t status) {
     records = {leg.make_state("gateway", 0, get_time(1))};
     records[0].mutable_leg_state()->set_final_status(status);
-    return *records[0].mutable_leg_state();
   }
 };
 
-TEST_F(FailoverTest, OutageOfAnySnifferMayHideTheRetry) {
-  for (const uint32_t status : {302, 403, 404, 407, 408, 480, 488, 500, 503}) {
+TEST_F(FailoverTest, OutageThatMayHideARetryIsOnePossibleGap) {
+  for (const uint32_t status : {302, 403, 404, 407, 408, 480, 486, 487, 488, 500, 503, 603}) {
     reject_call(status);
-    EXPECT_THAT(describe_gaps(build_single_manifest()),
-                testing::IsSupersetOf({"other signaling_outage 1 86401", "relay signaling_outage 1 86401"}))
-        << status;
+    EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty()) << status;
+    EXPECT_THAT(describe_possible_gaps(), ElementsAre("other node_down -5 20")) << status;
   }
 }
 
-TEST_F(FailoverTest, CallWithoutAPossibleHiddenRetryHasNoGap) {
-  for (const uint32_t status : {486, 487, 603}) {
-    reject_call(status);
-    EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty()) << status;
+TEST_F(FailoverTest, EarlierAttemptOrUnnamedHopOfAnAnsweredCallIsInAPossibleGap) {
+  records.clear();
+  add_bye(30, {"gateway"});
+  EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
+  EXPECT_THAT(describe_possible_gaps(), ElementsAre("other node_down -5 20"));
+}
+
+TEST_F(FailoverTest, PossibleGapsSpanTheRingingTimeoutAndTheTimeForARetry) {
+  set_other_coverage({{-1000, -310}, {-290, 38}, {60, 20000}});
+  EXPECT_THAT(describe_possible_gaps(), ElementsAre("other node_down -299 -290", "other node_down 38 41"));
+  set_other_coverage({{-1000, -310}, {-300, 41}, {60, 20000}});
+  EXPECT_THAT(describe_possible_gaps(), IsEmpty());
+}
+
+TEST_F(FailoverTest, IdleNodeOrRelayCannotHaveReceivedARetry) {
+  for (const pb::Coverage::Traffic traffic : {pb::Coverage::NO_CALL, pb::Coverage::MEDIA}) {
+    set_traffic("other", traffic);
+    EXPECT_THAT(describe_possible_gaps(), IsEmpty());
   }
-  reject_call(503).set_is_originated(true);
-  EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
-  reject_call(503);
-  coverage["other"].membership.start = get_time(20);
-  set_coverage("relay", {{-1000, 20}});
-  EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
+  coverage["other"].entries.front().set_sip_role(pb::Coverage::ENDPOINT);
+  EXPECT_THAT(describe_possible_gaps(), ElementsAre("other node_down -5 20")) << "coverage of release 0.4.0";
+}
+
+TEST_F(FailoverTest, NodeWithoutAnyCoverageMayHaveReceivedARetry) {
+  set_coverage("other", {});
+  EXPECT_THAT(describe_possible_gaps(), ElementsAre("other node_down -299 41"));
+}
+
+TEST_F(FailoverTest, RelayMayHaveHadTheMediaOfAHiddenRetry) {
+  set_coverage("relay", {{-1000, 10}, {25, 30}, {35, 20000}});
+  set_traffic("relay", pb::Coverage::MEDIA);
+  EXPECT_THAT(describe_possible_gaps(), ElementsAre("other node_down -5 20", "relay node_down 10 25"));
+}
+
+TEST_F(FailoverTest, OutageInsideAGapIsNoPossibleGap) {
+  records.push_back(leg.make_expectation("gateway", "other", 0));
+  set_other_coverage({{-1000, -100}, {-90, 10}, {20, 20000}});
+  EXPECT_THAT(describe_gaps(build_single_manifest()), ElementsAre("other node_down 10 20"));
+  EXPECT_THAT(describe_possible_gaps(), ElementsAre("other node_down -100 -90"));
+}
+
+TEST_F(FailoverTest, PublicationLagIsNoPossibleGap) {
+  set_other_coverage({{-1000, 30}});
+  EXPECT_THAT(describe_possible_gaps(45), IsEmpty());
+  EXPECT_THAT(describe_possible_gaps(46), ElementsAre("other node_down 30 41"));
 }
 
 TEST_F(FailoverTest, FirstStartOfASnifferIsAnOutageOnlyIfItIsSlow) {
-  reject_call(503);
-  set_coverage("other", {{8, 20000}});
+  set_other_coverage({{8, 20000}});
   coverage["other"].membership.start = get_time(5);
-  EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
+  EXPECT_THAT(describe_possible_gaps(), IsEmpty());
   coverage["other"].membership.start = get_time(-60);
-  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("other signaling_outage 1 86401"));
+  EXPECT_THAT(describe_possible_gaps(), ElementsAre("other node_down -60 8"));
 }
 
-TEST_F(FailoverTest, DecommissionedSnifferGivesGapsOnlyIfItWasDown) {
-  reject_call(503);
-  set_coverage("other", {{-1000, 0}});
+TEST_F(FailoverTest, DecommissionedSnifferIsListedOnlyIfItWasDown) {
+  set_other_coverage({{-1000, 0}});
   coverage["other"].membership.end = get_time(12);
-  EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
+  EXPECT_THAT(describe_possible_gaps(), IsEmpty());
   coverage["other"].membership.end = get_time(30);
-  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("relay signaling_outage 1 86401"));
-}
-
-// Each test expects the failure of a check of the right answer. README.md describes these known issues.
-using FailoverKnownIssueTest = FailoverTest;
-
-TEST_F(FailoverKnownIssueTest, RejectedAttemptBeforeTheFirstCapturedInviteGivesNoGap) {
-  // The node "other" answered 503 just before second 0.
-  add_bye(30, {"gateway"});
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(build_single_manifest().gaps_size(), 0), "gaps_size");
+  EXPECT_THAT(describe_possible_gaps(), ElementsAre("other node_down 0 30"));
 }
 
 TEST_F(ManifestTest, ProxyOutageDuringSetupMayHideEarlierAndLaterLegsOnAnyNode) {
