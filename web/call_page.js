@@ -29,12 +29,15 @@ function createHeading(manifest, buttons = []) {
     ['Call-ID', createHtml('code', {}, manifest.call_ids[0])],
   ];
   const gapCount = manifest.gaps.length;
+  const possibleGapCount = manifest.possible_gaps.length;
   return [
     createHtml('header', {},
       createHtml('h1', {}, createHtml('bdi', {}, manifest.from || 'unknown'), ' → ',
         createHtml('bdi', {}, manifest.to || 'unknown')),
       createBadge(formatName(manifest.state), isSealed ? 'good' : 'warning'),
       isSealed && createBadge(`${gapCount || 'no'} ${gapCount === 1 ? 'gap' : 'gaps'}`, gapCount ? 'warning' : 'good'),
+      isSealed && possibleGapCount > 0 &&
+        createBadge(`${possibleGapCount} possible ${possibleGapCount === 1 ? 'gap' : 'gaps'}`, 'neutral'),
       manifest.is_kept && createBadge('kept', 'neutral'),
       createHtml('div', {class: 'actions'}, buttons)),
     createHtml('dl', {class: 'facts'}, facts.map(([name, value]) =>
@@ -110,7 +113,8 @@ function createMediaCards(actions) {
         actions.mayReadMedia && explainUnplayableHops(manifest.media_path)] :
       createHtml('p', {class: 'empty'}, 'No node saw RTP of this call.')),
     !actions.isProvisional && createCard('Timeline', createTimeline(manifest)),
-    manifest.gaps.length > 0 && createCard('Capture gaps', createGapTable(manifest.gaps)));
+    manifest.gaps.length > 0 && createCard('Capture gaps', createGapTable(manifest.gaps)),
+    manifest.possible_gaps.length > 0 && createCard('Possible gaps', createGapTable(manifest.possible_gaps)));
 }
 
 /** Returns a function that makes the address name a call by its id, because a later call can reuse the Call-ID. */

@@ -79,6 +79,7 @@ interface Manifest {
   packet_count: number;
   legs: Leg[];
   gaps: Gap[];
+  possible_gaps: Gap[];
   findings: Finding[];
   media_path: MediaHop[];
   related_calls: {call_id: string; evidence: string}[];

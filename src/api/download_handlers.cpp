@@ -129,7 +129,8 @@ HttpResponse make_file_response(const pb::Manifest& manifest, std::string_view e
       {.content_type = content_type,
        .headers = {{"Content-Disposition",
                     fmt::format("attachment; filename=\"{}.{}\"", manifest.id(), extension)},
-                   {"Callcap-Gap-Count", std::to_string(manifest.gaps_size())}}},
+                   {"Callcap-Gap-Count", std::to_string(manifest.gaps_size())},
+                   {"Callcap-Possible-Gap-Count", std::to_string(manifest.possible_gaps_size())}}},
       manifest);
 }
 

@@ -36,7 +36,8 @@ StatusOr<ApiResponse> download_when_sealed(const ApiClient& client, const std::s
 }
 
 void print_gaps(const ApiClient& client, ApiResponse& download) {
-  if (download.headers["callcap-gap-count"] == "0") return;
+  const bool has_possible_gap = std::atoi(download.headers["callcap-possible-gap-count"].c_str()) > 0;
+  if (download.headers["callcap-gap-count"] == "0" && !has_possible_gap) return;
   const StatusOr<ApiResponse> response =
       client.download_body(make_call_target(download.headers["callcap-id"]), nullptr);
   const Json manifest = response.ok() ? Json::parse(response->body, nullptr, false) : Json();
@@ -44,9 +45,15 @@ void print_gaps(const ApiClient& client, ApiResponse& download) {
       download.headers.contains("callcap-related-count")) {
     fmt::print(stderr, "Gap count: {}. The pcapng section comment lists the gaps.\n",
                make_printable(download.headers["callcap-gap-count"]));
+    if (has_possible_gap) {
+      fmt::print(stderr, "Possible gap count: {}. `callcap show` lists them.\n",
+                 make_printable(download.headers["callcap-possible-gap-count"]));
+    }
     return;
   }
   for (const Json& gap : manifest.at("gaps")) fmt::print(stderr, "gap: {}\n", describe_gap(gap));
+  for (const Json& gap : manifest.value("possible_gaps", Json::array()))
+    fmt::print(stderr, "possible gap: {}\n", describe_gap(gap));
 }
 
 // Commits `file` or reports the refusal, and returns the exit code.

@@ -75,9 +75,9 @@ std::string render_findings(const Json& manifest, const ReportOptions& options) 
   return text;
 }
 
-std::string render_gaps(const Json& manifest) {
+std::string render_gaps(const Json& gaps) {
   std::string text;
-  for (const Json& gap : manifest.at("gaps")) text += fmt::format("  {}\n", describe_gap(gap));
+  for (const Json& gap : gaps) text += fmt::format("  {}\n", describe_gap(gap));
   return text;
 }
 
@@ -161,7 +161,9 @@ std::string render_call_report(const Json& manifest, const ReportOptions& option
   const bool is_sealed = manifest.at("state") == "sealed";
   if (is_sealed) add_section("Media path", render_media_path(manifest));
   // Last, so that they stay on the screen.
-  add_section("Gaps", render_gaps(manifest));
+  add_section("Gaps", render_gaps(manifest.at("gaps")));
+  if (const Json gaps = manifest.value("possible_gaps", Json::array()); !gaps.empty())
+    add_section("Possible gaps", render_gaps(gaps));
   if (is_sealed) {
     add_section("Findings", render_findings(manifest, options));
   } else {

@@ -10,9 +10,9 @@
 #include "index/search_terms.h"
 #include "index/tentative_seals.h"
 #include "manifest/deletions.h"
-#include "manifest/hidden_signaling.h"
 #include "manifest/kept_call.h"
 #include "manifest/manifest.h"
+#include "manifest/possible_gaps.h"
 #include "manifest/restored_records.h"
 #include "manifest/takeovers.h"
 #include "manifest/timeouts.h"
@@ -29,6 +29,8 @@ namespace {
 constexpr Duration kMaxClockLead = 10 * kSecond;
 // No replica removes a record sooner after its retention, also with a clock that leads.
 constexpr Duration kMinRemovalDelay = kMinute - kMaxClockLead;
+// A node that has had no call for this long before a call counts as idle.
+constexpr int64_t kTrafficHistoryDayCount = 30;
 
 // The timeline in which the call started.
 uint32_t get_timeline(const Call& call) {
@@ -218,12 +220,32 @@ bool lacks_kept_search_entry(const Call& call, const pb::Manifest& manifest) {
   });
 }
 
-void require_coverage(const Call& call, const std::set<std::string>& nodes, const CoverageSnapshot& coverage,
-                      CallEvaluation& evaluation) {
-  std::set<std::string> keys = list_coverage_keys(call, nodes, coverage.time);
+void require_coverage_keys(std::set<std::string> keys, const CoverageSnapshot& coverage,
+                           CallEvaluation& evaluation) {
   evaluation.needs_coverage |=
       std::ranges::any_of(keys, [&](const std::string& key) { return !coverage.keys.contains(key); });
   evaluation.coverage_keys.merge(keys);
+}
+
+void require_coverage(const Call& call, const std::set<std::string>& nodes, const CoverageSnapshot& coverage,
+                      CallEvaluation& evaluation) {
+  require_coverage_keys(list_coverage_keys(call, nodes, coverage.time), coverage, evaluation);
+}
+
+// A node forgets its traffic when it restarts, so the rows of earlier days may have to show it.
+void add_possible_gaps(const Call& call, const CoverageSnapshot& coverage, CallEvaluation& evaluation,
+                       EvaluatedCall& result) {
+  const CoverageTable& table = coverage.timelines.get_table(get_timeline(call));
+  const int64_t last_day = call.get_start() / kDay;
+  std::set<std::string> keys;
+  for (const std::string& node : list_undecided_nodes(call, result.end, table, coverage.time)) {
+    const int64_t first_day =
+        std::max(last_day - kTrafficHistoryDayCount, table.at(node).membership.start / kDay);
+    for (int64_t day = first_day; day < last_day; ++day) keys.insert(make_coverage_key(day, node));
+  }
+  require_coverage_keys(std::move(keys), coverage, evaluation);
+  for (pb::ManifestGap& gap : find_possible_gaps(call, result.end, table, result.manifest, coverage.time))
+    *result.manifest.add_possible_gaps() = std::move(gap);
 }
 
 // Advances the open `end` to `progress`, unless the call is due even then.
@@ -256,8 +278,7 @@ void adjust_open_end(const Call& call, const CoverageSnapshot& coverage, CallEnd
   postpone_seal(call, coverage, find_last_progress(call, end, table, media), end);
 }
 
-// Finds the end, and requires the coverage of all sniffers if any may have replaced a node of the call, or
-// received a retry of its INVITE.
+// Finds the end, and requires the coverage of all sniffers if any may have replaced a node of the call.
 CallEnd evaluate_end(const Call& call, const CoverageSnapshot& coverage, CallEvaluation& evaluation) {
   const CoverageTable& table = coverage.timelines.get_table(get_timeline(call));
   CallEnd end = find_call_end(call, table);
@@ -271,8 +292,6 @@ CallEnd evaluate_end(const Call& call, const CoverageSnapshot& coverage, CallEva
     const auto nodes = std::views::keys(table);
     require_coverage(call, {nodes.begin(), nodes.end()}, coverage, evaluation);
   }
-  if (const TimeRange window = find_failover_window(call); !window.is_empty())
-    require_coverage(call, list_sniffers(table, window), coverage, evaluation);
   return end;
 }
 
@@ -488,6 +507,11 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
       finish_deletion(call, coverage.complete_until, result);
     } else if (result.status.ok()) {
       require_coverage(call, result.nodes, coverage, evaluation);
+      const bool lists_possible_gaps = scope == ManifestScope::kPossibleGaps && !call.find_refusal();
+      if (lists_possible_gaps) {
+        require_coverage(call, list_sniffers_since(call, coverage.timelines.get_table(get_timeline(call))),
+                         coverage, evaluation);
+      }
       // Past retention, a replica has only the coverage that its own kept legs need.
       const bool lacks_kept_coverage = is_expired && (result.shards & ~coverage.shards);
       evaluation.needs_coverage |= !(result.shards & coverage.shards) || lacks_kept_coverage;
@@ -495,6 +519,8 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
       if (!evaluation.needs_coverage) withdraw_early_seals(call, coverage, evaluation, result);
       if (!evaluation.needs_coverage) result.end = evaluate_end(call, coverage, evaluation);
       if (!evaluation.needs_coverage) complete_evaluation(legs, call, coverage, scope, cache, arena, result);
+      if (!evaluation.needs_coverage && lists_possible_gaps)
+        add_possible_gaps(call, coverage, evaluation, result);
       result.manifest.set_is_kept(is_kept);
       // A seal on the timeout needs the state of the replicas of all the call's shards.
       evaluation.needs_coverage |= !result.is_final() && is_past_seal_timeout(call, result.end, coverage) &&
@@ -506,7 +532,7 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
   return evaluation;
 }
 
-std::set<std::string> predict_coverage_keys(const RowSet& legs, Timestamp now) {
+std::set<std::string> predict_coverage_keys(const RowSet& legs, const CoverageSnapshot& no_coverage) {
   std::set<std::string> keys;
   google::protobuf::Arena arena;
   for (const Call& call : assemble_calls(parse_records(legs, arena))) {
@@ -515,7 +541,8 @@ std::set<std::string> predict_coverage_keys(const RowSet& legs, Timestamp now) {
       nodes.merge(list_entry_nodes(record->seal().search_entry()));
     if (nodes.empty()) return {};
     nodes.merge(call.get_nodes());
-    keys.merge(list_coverage_keys(call, nodes, now));
+    nodes.merge(list_sniffers_since(call, no_coverage.timelines.get_table(0)));
+    keys.merge(list_coverage_keys(call, nodes, no_coverage.time));
   }
   return keys;
 }

@@ -83,7 +83,8 @@ struct CallEvaluation {
 
 // With kFinalCalls, the manifest of a call that is not yet sealed has only its state, and a deleted call that
 // awaits erasure is a result too. Its results must not reach a client, because their seals can be tentative.
-enum class ManifestScope : uint8_t { kAllCalls, kFinalCalls };
+// kPossibleGaps is kAllCalls with Manifest.possible_gaps, which need the coverage of all sniffers.
+enum class ManifestScope : uint8_t { kAllCalls, kFinalCalls, kPossibleGaps };
 
 // `legs` has a row, possibly empty, for each leg that was read.
 CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& coverage,
@@ -91,6 +92,7 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
 
 // Returns the coverage keys that evaluate_calls will probably request once the linked legs are read too, or
 // nothing unless all of `legs` are sealed roots, whose seals name the nodes of their other legs.
-std::set<std::string> predict_coverage_keys(const RowSet& legs, Timestamp now);
+// They include those of the sniffers in `no_coverage`.
+std::set<std::string> predict_coverage_keys(const RowSet& legs, const CoverageSnapshot& no_coverage);
 
 }  // namespace callcap

@@ -28,14 +28,6 @@ std::optional<CatalogEntry> parse_catalog_entry(const std::string& key, const Me
   return CatalogEntry{key.substr(1), value.version(), value.value(), value.expires_at()};
 }
 
-Timestamp find_first_covered_time(const CoverageTable& table) {
-  Timestamp time = kMaxTimestamp;
-  for (const auto& [node, history] : table) {
-    for (const pb::Coverage& entry : history.entries) time = std::min(time, entry.range().start());
-  }
-  return time;
-}
-
 NodeCoverage summarize_coverage(const CoverageTable& table, const std::string& node,
                                 Timestamp retention_start) {
   const CallCoverage coverage(table, node, kMaxTimestamp, kAllShards);
@@ -73,7 +65,10 @@ BlockLocations list_kept_blocks(const std::vector<EvaluatedCall>& calls) {
 class QuorumIndexClient : public IndexClient {
  public:
   explicit QuorumIndexClient(NodeContext& context)
-      : context_(context), quorum_(context, kIndexRpcTimeout, kCatchUpTimeout), reader_(context, quorum_) {}
+      : context_(context),
+        quorum_(context, kIndexRpcTimeout, kCatchUpTimeout),
+        reader_(context, quorum_),
+        lookup_reader_(context, quorum_, ManifestScope::kPossibleGaps) {}
 
   Task<StatusOr<std::vector<pb::Manifest>>> find_calls(std::string identifier) override {
     std::vector<EvaluatedCall> calls;
@@ -265,7 +260,7 @@ class QuorumIndexClient : public IndexClient {
                                                         std::optional<Timestamp> time,
                                                         std::optional<RowSet> leg_rows = std::nullopt) {
     CO_ASSIGN_OR_RETURN(std::vector<EvaluatedCall> calls,
-                        co_await reader_.read_calls(legs, std::move(leg_rows)));
+                        co_await lookup_reader_.read_calls(legs, std::move(leg_rows)));
     std::erase_if(calls, [&](const EvaluatedCall& call) {
       return std::ranges::none_of(call.legs, [&](const LegScope& leg) {
         return std::ranges::count(legs, leg.id) &&
@@ -291,6 +286,7 @@ class QuorumIndexClient : public IndexClient {
   NodeContext& context_;
   QuorumClient quorum_;
   ManifestReader reader_;
+  ManifestReader lookup_reader_;
 };
 
 }  // namespace

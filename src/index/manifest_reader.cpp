@@ -59,12 +59,14 @@ Task<RowSet> ManifestReader::read_linked_legs(std::vector<std::string> keys, std
 
 Task<StatusOr<std::vector<EvaluatedCall>>> ManifestReader::read_calls(std::vector<LegId> legs,
                                                                       std::optional<RowSet> leg_rows) {
-  const CoverageSnapshot no_coverage{.time = context_.clock.get_time()};
+  CoverageSnapshot no_coverage{.time = context_.clock.get_time()};
+  // With the names of the sniffers, one read of coverage suffices.
+  if (scope_ == ManifestScope::kPossibleGaps)
+    no_coverage.timelines = CoverageTimelines({}, *context_.membership.get_view());
   std::set<std::string> coverage_keys;
   if (leg_rows) {
-    coverage_keys = co_await run_in_worker(context_.loop, WorkerPool::kQuery, [&] {
-      return predict_coverage_keys(*leg_rows, no_coverage.time);
-    });
+    coverage_keys = co_await run_in_worker(context_.loop, WorkerPool::kQuery,
+                                           [&] { return predict_coverage_keys(*leg_rows, no_coverage); });
   }
   if (coverage_keys.empty()) co_return co_await read_calls(std::move(legs), no_coverage, std::move(leg_rows));
 

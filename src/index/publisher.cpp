@@ -133,6 +133,8 @@ class QuorumPublisher : public Publisher {
     const pb::LegRecord& state = record.leg_state();
     if (state.answered_at() != 0 && !state.is_start_missed() && !state.is_originated())
       sip_role_ = std::max(sip_role_, pb::Coverage::ENDPOINT);
+    if (record.has_leg_state()) traffic_ = pb::Coverage::SIP;
+    if (record.has_fragment()) traffic_ = std::max(traffic_, pb::Coverage::MEDIA);
     const bool is_urgent = record.has_leg_state() || record.has_link() || record.has_shed();
     state_->close_time = std::min(
         state_->close_time, state_->context.loop.get_monotonic_time() + (is_urgent ? 0 : kMaxRecordDelay));
@@ -149,6 +151,7 @@ class QuorumPublisher : public Publisher {
       clock_offset_ = coverage.clock_offset();
     coverage.set_clock_offset(*clock_offset_);
     coverage.set_sip_role(sip_role_);
+    coverage.set_traffic(traffic_);
     const uint64_t sequence =
         state_->queue.add_coverage(std::move(coverage), state_->context.loop.get_monotonic_time());
     state_->close_batches();
@@ -182,6 +185,7 @@ class QuorumPublisher : public Publisher {
   std::shared_ptr<PublisherState> state_;
   std::deque<PendingCall> pending_calls_;  // Each coverage removes the acknowledged ones.
   pb::Coverage::SipRole sip_role_ = pb::Coverage::UNKNOWN;
+  pb::Coverage::Traffic traffic_ = pb::Coverage::NO_CALL;
   std::optional<Duration> clock_offset_;
 };
 

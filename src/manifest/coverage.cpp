@@ -50,6 +50,7 @@ struct CoverageGroup {
     attributes.set_clock_offset(entry.clock_offset());
     attributes.set_clock_error(std::max(attributes.clock_error(), entry.clock_error()));
     attributes.set_sip_role(std::max(attributes.sip_role(), entry.sip_role()));
+    attributes.set_traffic(std::max(attributes.traffic(), entry.traffic()));
     published.add_range(from_proto(entry.range()));
     captured.add_ranges(get_captured(entry, PacketScope::kAll));
     for (const pb::Loss& loss : entry.losses()) {
@@ -141,6 +142,14 @@ void add_coverage_entry(CoverageTable& table, pb::Coverage entry) {
       history.unstored_ranges.add_range(from_proto(loss.range()));
   }
   if (entry.lagging_shards() != kAllShards) history.entries.push_back(std::move(entry));
+}
+
+Timestamp find_first_covered_time(const CoverageTable& table) {
+  Timestamp time = kMaxTimestamp;
+  for (const auto& [node, history] : table) {
+    for (const pb::Coverage& entry : history.entries) time = std::min(time, entry.range().start());
+  }
+  return time;
 }
 
 CallCoverage::CallCoverage(const CoverageTable& table, std::string_view node, Timestamp call_start,

@@ -51,6 +51,8 @@ std::map<std::string, pb::Coverage> extract_unattributed_media(pb::Coverage& cov
 pb::Coverage make_unstored_report(pb::Coverage coverage);
 // Adds `entry`, which may be a result of either of these functions, to `table`.
 void add_coverage_entry(CoverageTable& table, pb::Coverage entry);
+// Returns kMaxTimestamp if `table` has no entry.
+Timestamp find_first_covered_time(const CoverageTable& table);
 
 // The part of one node's coverage that counts for one call. The table must outlive it.
 class CallCoverage {

@@ -216,19 +216,6 @@ class GapFinder {
     }
   }
 
-  void add_failover_gaps() {
-    const TimeRange window = find_failover_window(call_);
-    for (const std::string& node : list_sniffers(table_, window)) {
-      const CallCoverage coverage(table_, node, kMaxTimestamp, call_.get_shards());
-      const TimeRange membership = table_.at(node).membership;
-      const RangeSet missing = coverage.get_signaling_ranges()
-                                   .get_complement(intersect_ranges(window, membership))
-                                   .get_intersection(coverage.get_expected_range(membership));
-      if (!missing.is_empty())
-        add_hidden_range(node, {missing.get_ranges().front().start, get_hidden_end(/*may_continue=*/true)});
-    }
-  }
-
   // A sender may outlast its call, and a relay then forwards it to the peer of the port's next call, which
   // can be any node. Only the relay can tell that node and the index whose packets they are.
   void add_relay_outage_gaps() {
@@ -548,7 +535,6 @@ std::vector<pb::ManifestGap> find_gaps_until(const Call& call, const CallEnd& en
   finder.add_binding_gaps();
   finder.add_undecoded_traffic_gaps();
   finder.add_signaling_outage_gaps();
-  finder.add_failover_gaps();
   finder.add_relay_outage_gaps();
   // The outage of a node that may not have carried the call needs no entry inside a gap on all nodes.
   finder.add_coverage_gaps(kMaxClockDifference, NodeSelection::kPossible);

@@ -5,9 +5,6 @@
 namespace callcap {
 namespace {
 
-// Every running sniffer has published this much after a call's end when the call is sealed.
-constexpr Duration kMaxFailoverDelay = 15 * kSecond;
-
 bool are_adjacent_hops(const CallLeg& leg, const std::string& left, const std::string& right) {
   return std::ranges::any_of(leg.records, [&](const pb::Record* record) {
     return (record->node() == left && expects_sip_on(*record, right)) ||
@@ -24,11 +21,6 @@ Timestamp find_route_end(const CallLeg& leg, const pb::Record& record, const std
   if (state.end_reason() == "bye") return kMaxTimestamp;
   if (state.answered_at() != 0) return state.answered_at();
   return is_adjacent ? kMaxTimestamp : state.end();
-}
-
-// Any failure that is not the decision of a party: 486 and 6xx are the callee's, and 487 is the caller's.
-bool is_failover_status(uint32_t status) {
-  return status >= 300 && status < 600 && status != 486 && status != 487;
 }
 
 }  // namespace
@@ -60,28 +52,6 @@ RangeSet find_unobserved_dialog_times(const Call& call, const CoverageTable& cov
     unobserved_times.add_ranges(times);
   }
   return unobserved_times;
-}
-
-TimeRange find_failover_window(const Call& call) {
-  if (call.is_answered()) return {};
-  // The caller gets the last final response.
-  const pb::LegRecord* last_state = nullptr;
-  for (const pb::Record* record : call.get_root().states) {
-    const pb::LegRecord& state = record->leg_state();
-    if (state.is_originated()) return {};
-    if (!last_state || state.end() > last_state->end()) last_state = &state;
-  }
-  if (!last_state || !is_failover_status(last_state->final_status())) return {};
-  return {last_state->end(), last_state->end() + kMaxFailoverDelay};
-}
-
-std::set<std::string> list_sniffers(const CoverageTable& coverage, TimeRange window) {
-  std::set<std::string> nodes;
-  if (window.is_empty()) return nodes;
-  for (const auto& [node, history] : coverage) {
-    if (history.membership.overlaps(window)) nodes.insert(node);
-  }
-  return nodes;
 }
 
 }  // namespace callcap

@@ -12,11 +12,4 @@ bool expects_sip_on(const pb::Record& record, const std::string& node);
 RangeSet find_unobserved_dialog_times(const Call& call, const CoverageTable& coverage,
                                       const std::string& node, TimeRange window);
 
-// Returns the time in which a caller outside the cluster can have repeated its rejected INVITE to any node.
-// It is empty unless the final status is a reason to try another server.
-TimeRange find_failover_window(const Call& call);
-
-// Returns the nodes that were sniffers in `window`.
-std::set<std::string> list_sniffers(const CoverageTable& coverage, TimeRange window);
-
 }  // namespace callcap

@@ -177,6 +177,13 @@ RangeSet find_bypass_times(const Call& call, const CallEnd& end, const CoverageT
   return times.get_intersection(window);
 }
 
+RangeSet find_unverified_times(const Call& call, const CallEnd& end, const CoverageTable& coverage) {
+  if (find_owner_outages(call, end, coverage).is_empty()) return {};
+  RangeSet times = find_hop_mismatches(call, call.get_nodes());
+  times.add_ranges(find_uncounted_media(call, coverage));
+  return times.get_intersection({call.get_start(), end.time + kMediaTrailDuration});
+}
+
 RangesByNode find_reported_takeovers(const Call& call, const CallEnd& end, const CoverageTable& coverage) {
   RangesByNode takeovers;
   for (const UnattributedMedia* media : list_unattributed_media(call, end, coverage)) {
@@ -192,13 +199,7 @@ RangesByNode find_possible_takeovers(const Call& call, const CallEnd& end, const
   const RangeSet outages = find_owner_outages(call, end, coverage);
   const RangeSet bypass_times = find_bypass_times(call, end, coverage);
   if (outages.is_empty() && bypass_times.is_empty()) return takeovers;
-  // find_bypass_times omits the nodes with an outage, which can hide a move at another time of the call.
-  RangeSet unverified_times;
-  if (!outages.is_empty()) {
-    const TimeRange window = {call.get_start(), end.time + kMediaTrailDuration};
-    unverified_times.add_ranges(find_hop_mismatches(call, call.get_nodes()).get_intersection(window));
-    unverified_times.add_ranges(find_uncounted_media(call, coverage).get_intersection(window));
-  }
+  const RangeSet unverified_times = find_unverified_times(call, end, coverage);
   for (const auto& [node, history] : coverage) {
     const CallCoverage node_coverage(coverage, node, kMaxTimestamp, call.get_shards());
     RangeSet times = bypass_times;

@@ -16,6 +16,9 @@ RangeSet find_owner_outages(const Call& call, const CallEnd& end, const Coverage
 // Unless they are empty, the call's gaps depend on the coverage of all sniffers.
 RangeSet find_bypass_times(const Call& call, const CallEnd& end, const CoverageTable& coverage);
 
+// Returns the times at which an outage of a node of the call, at any time, can hide that it lacks packets.
+RangeSet find_unverified_times(const Call& call, const CallEnd& end, const CoverageTable& coverage);
+
 // Returns the times at which each node reported unattributed media that can be the call's.
 RangesByNode find_reported_takeovers(const Call& call, const CallEnd& end, const CoverageTable& coverage);
 

@@ -174,6 +174,21 @@ TEST_F(ApiTest, NotFoundNamesANodeThatFailedSecondsAgo) {
   EXPECT_THAT(missing["message"].dump(), HasSubstr("began after " + format_time(kNow - 17 * kSecond)));
 }
 
+TEST_F(ApiTest, PossibleGapsAreInTheManifestAndNotInTheDump) {
+  const std::string dump = add_call(TestCall());
+  EXPECT_EQ(request_json("/v1/calls/call1")["possible_gaps"], Json::array());
+  run_on_loop([&] {
+    pb::ManifestGap& gap = *index.calls[0].add_possible_gaps();
+    gap.set_node("gateway7");
+    *gap.mutable_range() = to_proto(TimeRange{kCallStart, kNow});
+  });
+  EXPECT_EQ(request_json("/v1/calls/call1")["possible_gaps"][0]["node"], "gateway7");
+  const ApiResponse response = send_request("GET", "/v1/calls/call1/pcapng");
+  EXPECT_EQ(response.headers.at("callcap-gap-count"), "0");
+  EXPECT_EQ(response.headers.at("callcap-possible-gap-count"), "1");
+  EXPECT_EQ(response.body, dump);
+}
+
 TEST_F(ApiTest, NeverReportsAFailureAsNotFound) {
   add_call(TestCall());
   run_on_loop([&] { store.blocks.clear(); });

@@ -1,0 +1,141 @@
+#include "manifest/possible_gaps.h"
+
+#include <fmt/format.h>
+
+#include "base/range_algebra.h"
+#include "manifest/missing_packets.h"
+#include "manifest/takeovers.h"
+#include "manifest/timeouts.h"
+#include "records/conversions.h"
+
+namespace callcap {
+namespace {
+
+// An INVITE that follows the end of a call by more than this is another call.
+constexpr Duration kMaxRetryDelay = 40 * kSecond;
+
+// A node without any coverage may have had any traffic.
+pb::Coverage::Traffic find_traffic(const CoverageHistory& history) {
+  pb::Coverage::Traffic traffic = history.entries.empty() ? pb::Coverage::SIP : pb::Coverage::NO_CALL;
+  for (const pb::Coverage& entry : history.entries) {
+    // Release 0.4.0 wrote only `sip_role`.
+    traffic =
+        std::max(traffic, entry.sip_role() == pb::Coverage::UNKNOWN ? entry.traffic() : pb::Coverage::SIP);
+  }
+  return traffic;
+}
+
+// The times around a call at which one node did not capture all packets.
+struct NodeOutages {
+  std::string node;
+  CallCoverage coverage;
+  pb::Coverage::Traffic traffic;
+  RangeSet ranges;
+
+  RangeSet find_signaling_outages() const {
+    return traffic == pb::Coverage::SIP ? ranges - coverage.get_signaling_ranges() : RangeSet();
+  }
+};
+
+std::vector<NodeOutages> list_outages(const Call& call, const CallEnd& end, const CoverageTable& table,
+                                      Timestamp now) {
+  // An earlier attempt can have been ringing until the first captured one.
+  const TimeRange window = {call.get_start() - kRingingTimeout,
+                            end.is_open ? now : end.time + kMaxRetryDelay};
+  const Timestamp first_covered_time = find_first_covered_time(table);
+  std::vector<NodeOutages> outages;
+  for (const auto& [node, history] : table) {
+    TimeRange membership = {history.membership.start, std::min(history.membership.end, now)};
+    // A standalone node has no registration, and one from before a step back of cluster time has a wrong
+    // time.
+    if (membership.start == 0 || (!history.entries.empty() && history.entries.front().timeline() != 0))
+      membership.start = std::max(membership.start, first_covered_time);
+    if (membership.is_empty()) continue;
+    CallCoverage coverage(table, node, kMaxTimestamp, call.get_shards());
+    RangeSet ranges = coverage.get_captured_ranges()
+                          .get_complement(intersect_ranges(window, membership))
+                          .get_intersection(coverage.get_expected_range(membership));
+    if (!ranges.is_empty())
+      outages.push_back({node, std::move(coverage), find_traffic(history), std::move(ranges)});
+  }
+  return outages;
+}
+
+RangeSet find_lost_packet_times(const Call& call) {
+  RangeSet times;
+  for (const pb::Record* record : call.get_records(pb::Record::kStream))
+    times.add_ranges(find_sequence_losses(record->stream()));
+  return times;
+}
+
+RangeSet get_gap_ranges(const pb::Manifest& manifest, const std::string& node) {
+  RangeSet ranges;
+  for (const pb::ManifestGap& gap : manifest.gaps()) {
+    if (gap.node() == node) ranges.add_range(from_proto(gap.range()));
+  }
+  return ranges;
+}
+
+}  // namespace
+
+std::set<std::string> list_sniffers_since(const Call& call, const CoverageTable& coverage) {
+  const Timestamp window_start = call.get_start() - kRingingTimeout;
+  std::set<std::string> nodes;
+  for (const auto& [node, history] : coverage) {
+    if (history.membership.end > window_start) nodes.insert(node);
+  }
+  return nodes;
+}
+
+std::set<std::string> list_undecided_nodes(const Call& call, const CallEnd& end,
+                                           const CoverageTable& coverage, Timestamp now) {
+  const std::set<std::string> call_nodes = call.get_nodes();
+  std::set<std::string> nodes;
+  for (const NodeOutages& outages : list_outages(call, end, coverage, now)) {
+    const bool has_sip = outages.traffic == pb::Coverage::SIP && !coverage.at(outages.node).entries.empty();
+    if (!has_sip && !call_nodes.contains(outages.node)) nodes.insert(outages.node);
+  }
+  return nodes;
+}
+
+std::vector<pb::ManifestGap> find_possible_gaps(const Call& call, const CallEnd& end,
+                                                const CoverageTable& coverage, const pb::Manifest& manifest,
+                                                Timestamp now) {
+  const std::vector<NodeOutages> all_outages = list_outages(call, end, coverage, now);
+  if (all_outages.empty()) return {};
+  // A relay that captures names itself in the records of the call, even if its controller does not.
+  RangeSet hidden_leg_times;
+  for (const NodeOutages& outages : all_outages)
+    hidden_leg_times.add_ranges(outages.find_signaling_outages());
+  const RangeSet lost_packet_times = find_lost_packet_times(call);
+  const RangeSet unverified_times = find_unverified_times(call, end, coverage);
+
+  std::vector<pb::ManifestGap> gaps;
+  for (const NodeOutages& outages : all_outages) {
+    const RangeSet signaling_outages = outages.find_signaling_outages();
+    const RangeSet gap_ranges = get_gap_ranges(manifest, outages.node);
+    const bool has_had_calls = outages.traffic != pb::Coverage::NO_CALL;
+    for (const TimeRange& outage : outages.ranges.get_ranges()) {
+      const auto overlaps_outage = [&](const RangeSet& times) {
+        return !times.get_intersection(outage).is_empty();
+      };
+      const char* part = nullptr;
+      if (overlaps_outage(signaling_outages)) {
+        part = "another attempt or hop of the call";
+      } else if (has_had_calls && overlaps_outage(hidden_leg_times)) {
+        part = "the media of an attempt or hop that another outage hides";
+      } else if (overlaps_outage(unverified_times) || (has_had_calls && overlaps_outage(lost_packet_times))) {
+        part = "an address of the call for a short time";
+      }
+      if (!part || gap_ranges.contains_range(outage)) continue;
+      // An outage with several causes has the reason of one.
+      const std::string reason = outages.coverage.find_gaps(RangeSet(outage)).back().reason();
+      append_gaps(gaps, outages.node, RangeSet(outage), reason,
+                  fmt::format("{} may have had {}", outages.node, part));
+    }
+  }
+  std::ranges::stable_sort(gaps, {}, [](const pb::ManifestGap& gap) { return gap.range().start(); });
+  return gaps;
+}
+
+}  // namespace callcap

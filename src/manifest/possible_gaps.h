@@ -1,0 +1,22 @@
+#pragma once
+
+#include "manifest/call_end.h"
+
+// Finds the outages that can hide a part of a call which no captured message names. Unlike gaps, they depend
+// on the coverage of all sniffers, so only a lookup lists them. See docs/index.md.
+namespace callcap {
+
+// Returns the nodes whose coverage find_possible_gaps needs for the days of the call.
+std::set<std::string> list_sniffers_since(const Call& call, const CoverageTable& coverage);
+
+// Returns the nodes outside the call that have an outage near it, and no SIP in `coverage`. Their coverage of
+// earlier days decides whether find_possible_gaps lists them.
+std::set<std::string> list_undecided_nodes(const Call& call, const CallEnd& end,
+                                           const CoverageTable& coverage, Timestamp now);
+
+// In order of start. Omits the outages that the gaps of `manifest` contain.
+std::vector<pb::ManifestGap> find_possible_gaps(const Call& call, const CallEnd& end,
+                                                const CoverageTable& coverage, const pb::Manifest& manifest,
+                                                Timestamp now);
+
+}  // namespace callcap
