@@ -88,9 +88,9 @@ class CallChecker {
   }
 
   bool lists_hiding_outage(const ReportedCall& answer) const {
-    return answer.has_unlisted_outages || std::ranges::any_of(answer.gaps, [&](const ReportedGap& outage) {
-             return may_be_inside({plan_.packets[0].tap, plan_.packets[0].time}, outage.window);
-           });
+    return std::ranges::any_of(answer.gaps, [&](const ReportedGap& outage) {
+      return may_be_inside({plan_.packets[0].tap, plan_.packets[0].time}, outage.window);
+    });
   }
 
  private:

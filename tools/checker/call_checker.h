@@ -37,8 +37,7 @@ std::string get_machine_name(const std::string& node, Microseconds unix_time,
 bool is_call_machine(const TrafficModel& model, CallIndex index, std::string_view machine);
 // True if a node observed an INVITE with the call's first Call-ID outside all outages.
 bool has_capturable_invite(const TrafficModel& model, CallIndex index, const CheckOptions& options);
-// True if the not_found `answer` lists an outage with the call's first observation, or has more than it can
-// list.
+// True if the not_found `answer` lists an outage with the call's first observation.
 bool lists_hiding_outage(const TrafficModel& model, CallIndex index, const ReportedCall& answer,
                          const CheckOptions& options);
 

@@ -52,11 +52,7 @@ ReportedCall parse_reported_call(std::string_view json_text) {
   const json answer = json::parse(json_text);
   ReportedCall call{answer.at("state"), get_optional_text(answer, "message")};
   if (call.state == "sealed") parse_manifest(answer, call);
-  if (call.state == "not_found" && answer.contains("outages")) {
-    call.gaps = parse_gaps(answer["outages"]);
-    const size_t lag_count = std::ranges::count(call.gaps, "not_yet_indexed", &ReportedGap::reason);
-    call.has_unlisted_outages = answer.value("outage_count", size_t{0}) + lag_count > call.gaps.size();
-  }
+  if (call.state == "not_found" && answer.contains("outages")) call.gaps = parse_gaps(answer["outages"]);
   if (call.state == "multiple_matches") {
     for (const json& match : answer.at("calls"))
       call.matches.push_back({.id = match.at("id"), .start = parse_time(match, "start")});

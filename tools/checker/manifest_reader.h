@@ -31,7 +31,6 @@ struct ReportedCall {
   uint64_t packet_count = 0;
   std::vector<ReportedGap> gaps;  // In state not_found, the outages.
   std::vector<ReportedGap> possible_gaps;
-  bool has_unlisted_outages = false;
   std::vector<FaultLabel> findings;
   std::vector<ReportedCall> matches;  // In state multiple_matches.
 };

@@ -393,6 +393,8 @@ TEST_F(CallCheckerTest, MissingCallNeedsReportedOutageOfEverySipNode) {
   EXPECT_TRUE(check_call(proxied, 0, manifest_.dump(), "", options_).has_passed());
   manifest_["outages"].clear();
   expect_only_violation(kMissingCall);
+  manifest_["outage_count"] = 101;
+  expect_only_violation(kMissingCall);
 }
 
 TEST_F(CallCheckerTest, FindsLateSeal) {
