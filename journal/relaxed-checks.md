@@ -96,7 +96,9 @@ It rejected these:
 These are still in the tests.
 
 - The simulation counts two failed domains as an outage of every node. In a plan with any limit, any node may shed any call.
-- A `not_found` answer with over 100 outages needs none that covers the call.
+
+A `not_found` answer with over 100 outages once needed none that covers the call. The answer now encloses each node's earlier outages in one range,
+and the checker has no such exemption.
 
 The carrier judge also let two kinds of packet be missing without a gap: those of a sender's handover to its next call, and a stale sender's
 packets that a relay forwards in another call's session. The first must now be in a gap or in the other call's dump, and the second in a gap. Three

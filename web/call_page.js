@@ -220,7 +220,8 @@ function renderOtherState(body) {
       createHtml('a', {href: `#/provisional/${encodeURIComponent(body.id)}`}, 'Show what is stored so far'),
     body.calls && createCard('Calls', createCallTable(body.calls, true)),
     body.outage_count > 0 &&
-      createCard('Outages that could hide the call', createGapTable(body.outages.slice(0, body.outage_count))));
+      createCard('Outages that could hide the call',
+        createGapTable(body.outages.filter((/** @type {Gap} */ outage) => outage.reason !== 'not_yet_indexed'))));
 }
 
 /**

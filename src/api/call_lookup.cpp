@@ -43,6 +43,24 @@ std::vector<pb::ManifestGap> list_outages(const std::vector<NodeCoverage>& cover
   return outages;
 }
 
+// Replaces the outages after the first kMaxListedOutageCount with one range for each node that encloses them.
+void merge_earlier_outages(std::vector<pb::ManifestGap>& outages) {
+  std::map<std::string, size_t> indexes_by_node;
+  std::vector<pb::ManifestGap> merged;
+  for (pb::ManifestGap& outage : outages) {
+    if (merged.size() >= kMaxListedOutageCount) {
+      if (const auto [entry, is_new] = indexes_by_node.try_emplace(outage.node(), merged.size()); !is_new) {
+        pb::ManifestGap& enclosing = merged[entry->second];
+        enclosing.mutable_range()->set_start(std::min(enclosing.range().start(), outage.range().start()));
+        enclosing.set_message("the node had several outages in this time range");
+        continue;
+      }
+    }
+    merged.push_back(std::move(outage));
+  }
+  outages = std::move(merged);
+}
+
 // Returns each lag of up to kMaxNormalIndexLag, longest first. It can be the start of an outage.
 std::vector<pb::ManifestGap> list_normal_lags(const std::vector<NodeCoverage>& coverage, Timestamp now) {
   std::vector<pb::ManifestGap> lags;
@@ -102,7 +120,7 @@ HttpResponse report_not_found(const NodeContext& node, const std::string& identi
                {"retention_horizon", horizon},
                {"outage_count", outages.size()},
                {"outages", Json::array()}};
-  outages.resize(std::min(outages.size(), kMaxListedOutageCount));
+  merge_earlier_outages(outages);
   outages.insert(outages.end(), lags.begin(), lags.begin() + std::min(lags.size(), kMaxListedOutageCount));
   for (const pb::ManifestGap& outage : outages) body["outages"].push_back(make_gap_json(outage));
   return make_json_response(body, 404);

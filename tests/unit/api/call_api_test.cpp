@@ -174,6 +174,26 @@ TEST_F(ApiTest, NotFoundNamesANodeThatFailedSecondsAgo) {
   EXPECT_THAT(missing["message"].dump(), HasSubstr("began after " + format_time(kNow - 17 * kSecond)));
 }
 
+TEST_F(ApiTest, NotFoundEnclosesTheOutagesBeyondTheLatestHundred) {
+  run_on_loop([&] {
+    index.coverage = {{"flapping", kNow}, {"failed", kNow}};
+    for (int minute = 1; minute <= 151; ++minute) {
+      NodeCoverage& node = index.coverage->at(minute == 120);
+      pb::ManifestGap& outage = node.outages.emplace_back();
+      outage.set_node(node.node);
+      *outage.mutable_range() =
+          to_proto(TimeRange{kNow - minute * kMinute, kNow - minute * kMinute + kSecond});
+    }
+  });
+  Json missing = request_json("/v1/calls/missing", 404);
+  EXPECT_EQ(missing["outage_count"], 151);
+  EXPECT_EQ(missing["outages"][99]["start"], format_time(kNow - 100 * kMinute));
+  EXPECT_EQ(missing["outages"][100]["start"], format_time(kNow - 151 * kMinute));
+  EXPECT_EQ(missing["outages"][100]["end"], format_time(kNow - 101 * kMinute + kSecond));
+  EXPECT_EQ(missing["outages"][101]["node"], "failed");
+  EXPECT_EQ(missing["outages"][102]["reason"], "not_yet_indexed");
+}
+
 TEST_F(ApiTest, PossibleGapsAreInTheManifestAndNotInTheDump) {
   const std::string dump = add_call(TestCall());
   EXPECT_EQ(request_json("/v1/calls/call1")["possible_gaps"], Json::array());
