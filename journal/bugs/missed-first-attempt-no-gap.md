@@ -1,4 +1,4 @@
-# A rejected first attempt on a failed sniffer gives no gap (open)
+# A rejected first attempt on a failed sniffer gave no gap
 
 Found by the history tester, a model.
 
@@ -15,4 +15,6 @@ value is arbitrary (RFC 3261), and a failover changes only the Via branch (RFC 3
 sends the same bytes to gw2 at the same time, as its first attempt. Only the first needs a gap. One answer fits both: a gap on gw1 in every call from outside. With one of 400
 sniffers down, no such call would then be complete, and a gap would no longer tell which calls lost packets.
 
-**Test.** `FailoverKnownIssueTest`, an expected failure.
+**Fix.** The outage is a [possible gap](../possible-gaps.md).
+
+**Test.** `FailoverTest.EarlierAttemptOrUnnamedHopOfAnAnsweredCallIsInAPossibleGap`.

@@ -7,13 +7,9 @@ Found by the history tester, a model.
 
 **Cause.** The index read only the coverage of the nodes that the call's records named.
 
-**Fix.** If an unanswered call from outside the cluster ends with a status from 300 to 599, except 486 and 487, the index reads the coverage of all sniffers. An outage in the next
-15 s gives gaps on all of them. The limit is what running nodes have published when the call is sealed, so no seal waits longer. The owner of a
-redirection's Contact address also becomes a node of the call.
+**First fix.** After a status from 300 to 599, except 486 and 487, an outage of any sniffer in the next 15 s gave gaps on all of them. That missed other statuses and later
+retries, and gave most rejected calls gaps while any sniffer was down.
 
-**Test.** `FailoverTest` and `IndirectHopTest`.
+**Fix.** The outage is a [possible gap](../possible-gaps.md) of every call. The owner of a redirection's Contact address also becomes a node of the call.
 
-**Cost.** A lookup of such a call reads a coverage row for each sniffer. While any sniffer is down, all such calls have gaps, although few have a retry.
-
-**Still open.** A retry after another status, or over 15 s later, gives no gap. The captures equal those of the same call without a retry, which the fault tests
-require to have no gap: their busy and cancelled calls end while other sniffers are down. See also `missed-first-attempt-no-gap.md`.
+**Test.** `FailoverTest`, `PossibleGapsTest` and `IndirectHopTest`.

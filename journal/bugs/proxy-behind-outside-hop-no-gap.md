@@ -12,5 +12,5 @@ Found by the history tester, a model.
 
 **Cost.** One more pass over the headers of those messages. A phone whose private address equals a node's gives its calls that node's outages as gaps.
 
-**Still open.** A node that the headers name only by a host name, without a Via `received` parameter, is not expected. The captures are equal whether that
-name is the failed node's or an outside host's.
+**Host names.** A node that the headers name only by a host name, without a Via `received` parameter, is not expected. The captures are equal whether that
+name is the failed node's or an outside host's, so its outage is a [possible gap](../possible-gaps.md).

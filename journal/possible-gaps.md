@@ -1,0 +1,39 @@
+# Possible gaps
+
+## Problem
+
+A manifest read only the coverage of the nodes that its records named, with one exception: after some rejections it read that of all sniffers, and gave every node a
+gap of a day if any was down. That was wrong in both directions.
+
+- An earlier attempt, a fork, a retry after 486, 487 or 6xx or over 15 s later, and a hop behind a host name were lost silently.
+- One failed sniffer, even an idle one, gave most rejected calls gaps on all nodes. The simulation could not run `b2buas_and_failures.json` with faults.
+
+## Two executions with equal captures
+
+The sniffer of gw1 is down. In one execution a caller gets 503 from gw1 and then calls gw2. In the other it sends the same bytes to gw2 as its first attempt.
+Every node has the same records in both, so the only right answer is one that states the doubt. The same pair exists for a retry (gw1 gets it, or there is none), for
+a host name (it resolves to gw1, or to an outside host) and for a short address move (a packet went to gw1, or the network lost it).
+
+## Options
+
+| Option | Result |
+|---|---|
+| Widen the rule for rejections to all calls | Not built. With one of 400 sniffers down no call is complete, and `gaps` no longer tells which calls lost packets |
+| Compute the list when sealing | Not built. The sealer would read every sniffer's coverage for every call, and the list changes when a partitioned node returns |
+| Read all coverage after the lookup | Not built. Coverage vouches only for records that are read after it: a node that returns between the two reads is in neither the dump nor the list |
+| Request all coverage within the lookup's own rounds | Chosen. The keys are known from the membership, so a lookup has no additional round, but it reads a row per sniffer and day. That cost is not measured on a large fleet |
+
+`sip_role` looked like a sufficient record of what a node can have had, but a gateway that has only rejected calls has none, and it does not tell a relay from an idle
+node. `Coverage.traffic` does. It starts again with each process, so a lookup also reads 30 earlier days for the few nodes that have an outage and no SIP in the call's days.
+
+A node whose first call ever falls into its own outage is not listed. Its record equals that of an idle node, which would otherwise be in every manifest until it is decommissioned.
+
+## What stayed in `gaps`
+
+`find_bypass_times` and `find_owner_outages` still make the sealer read all coverage for the calls with such a trace. A hop whose receiver has more packets than its sender
+is a loss that the call's records prove, so its dump must not say "No gaps", and only the coverage of all sniffers tells on which node it is. Putting that gap on the sender
+would need no such read, but would give it also when no sniffer was down, and nobody has measured how often counts differ for other causes.
+
+## Result
+
+`failed_calls_before_proxy_outage.1.json` failed with needless gaps, and now has 72 exact calls of 72. `b2buas_and_failures.json` passes with faults: 10 seeds, 2,031 calls.
