@@ -1,6 +1,6 @@
 # HEP reports and TURN data on a node that was cut off had no gap
 
-Found by the signaling fixer, a model. Open for TURN, and for queries that are dropped.
+Found by the signaling fixer, a model. Open for a node that is cut off from only some sniffers, and until a node returns.
 
 **Symptom.** A node sees none of a call's SIP. The call lacked that node's HEP reports and TURN data, with no gap, if the node was cut off until 40 s after the
 call, or if the node with the SIP read a backlog of over 30 s.
@@ -10,10 +10,12 @@ call, or if the node with the SIP read a backlog of over 30 s.
 **Fix.** A query or TURN report that is ahead of a node's time waits for it. `RemovedLegs` keeps Call-IDs for the hour for which peer updates are queued, and a late
 query gives their legs a gap.
 
-**What remains.** After that hour no node can name the call. A loss in the node's coverage would not help, because a manifest reads only that of the call's nodes.
-TURN would need all media addresses of removed legs, which was not built.
+After that hour no node can name the call, and TURN would need all media addresses of removed legs. So an isolated node with such packets reports the loss
+`unanswered_query`, which is a [possible gap](../possible-gaps.md) of all calls of that time. Only nodes with the call reply to a query, so silence alone proves nothing.
 
-**Test.** `HepReportWhoseQueriesArriveAfterItsCallWasRemovedIsInAGap` and the two tests with `InABacklog`. `HepReportWhoseQueriesAreLostHasNoGap` and
-`TurnDataThatIsReportedAfterItsCallWasRemovedHasNoGap` are expected failures.
+**What remains.** A node that reaches some sniffers, but not the one with the SIP, reports no loss. A node without SIP is not listed before it has published that loss.
+
+**Test.** `UnansweredQueryTest`, `HepReportWhoseQueriesArriveAfterItsCallWasRemovedIsInAGap` and the two tests with `InABacklog`. `HepReportWhoseQueriesAreLostHasNoGap` and
+`TurnDataThatIsReportedAfterItsCallWasRemovedHasNoGap` are expected failures for a node that is not isolated.
 
 **Cost.** 4,096 entries on each node, or up to 200,000, about 20 MB, once it has had a query.

@@ -5,6 +5,7 @@
 #include "base/range_algebra.h"
 #include "manifest/timeouts.h"
 #include "records/conversions.h"
+#include "records/unanswered_queries.h"
 
 namespace callcap {
 namespace {
@@ -187,7 +188,8 @@ RangeSet CallCoverage::get_release_ranges() const {
   std::vector<TimeRange> ranges;
   for (const pb::Coverage* entry : entries_) {
     for (const pb::Loss& loss : entry->losses()) {
-      if (loss.address_owner() == node_) ranges.push_back(from_proto(loss.range()));
+      if (loss.address_owner() == node_ && loss.reason() != kUnansweredQueryReason)
+        ranges.push_back(from_proto(loss.range()));
     }
   }
   return RangeSet::from_ranges(std::move(ranges));

@@ -7,6 +7,7 @@
 #include "manifest/takeovers.h"
 #include "manifest/timeouts.h"
 #include "records/conversions.h"
+#include "records/unanswered_queries.h"
 
 namespace callcap {
 namespace {
@@ -76,31 +77,9 @@ RangeSet get_gap_ranges(const pb::Manifest& manifest, const std::string& node) {
   return ranges;
 }
 
-}  // namespace
-
-std::set<std::string> list_sniffers_since(const Call& call, const CoverageTable& coverage) {
-  const Timestamp window_start = call.get_start() - kRingingTimeout;
-  std::set<std::string> nodes;
-  for (const auto& [node, history] : coverage) {
-    if (history.membership.end > window_start) nodes.insert(node);
-  }
-  return nodes;
-}
-
-std::set<std::string> list_undecided_nodes(const Call& call, const CallEnd& end,
-                                           const CoverageTable& coverage, Timestamp now) {
-  const std::set<std::string> call_nodes = call.get_nodes();
-  std::set<std::string> nodes;
-  for (const NodeOutages& outages : list_outages(call, end, coverage, now)) {
-    const bool has_sip = outages.traffic == pb::Coverage::SIP && !coverage.at(outages.node).entries.empty();
-    if (!has_sip && !call_nodes.contains(outages.node)) nodes.insert(outages.node);
-  }
-  return nodes;
-}
-
-std::vector<pb::ManifestGap> find_possible_gaps(const Call& call, const CallEnd& end,
-                                                const CoverageTable& coverage, const pb::Manifest& manifest,
-                                                Timestamp now) {
+std::vector<pb::ManifestGap> find_hiding_outages(const Call& call, const CallEnd& end,
+                                                 const CoverageTable& coverage, const pb::Manifest& manifest,
+                                                 Timestamp now) {
   const std::vector<NodeOutages> all_outages = list_outages(call, end, coverage, now);
   if (all_outages.empty()) return {};
   // A relay that captures names itself in the records of the call, even if its controller does not.
@@ -134,6 +113,55 @@ std::vector<pb::ManifestGap> find_possible_gaps(const Call& call, const CallEnd&
                   fmt::format("{} may have had {}", outages.node, part));
     }
   }
+  return gaps;
+}
+
+// Any node can have HEP reports or TURN data of any call.
+void add_unanswered_queries(const CoverageTable& table, const pb::Manifest& manifest, TimeRange window,
+                            std::vector<pb::ManifestGap>& gaps) {
+  for (const auto& [node, history] : table) {
+    RangeSet ranges;
+    for (const pb::Coverage& entry : history.entries) {
+      for (const pb::Loss& loss : entry.losses()) {
+        if (loss.reason() == kUnansweredQueryReason)
+          ranges.add_range({loss.range().start() - kMaxUnansweredPacketAge, loss.range().end()});
+      }
+    }
+    if (ranges.is_empty()) continue;
+    append_gaps(gaps, node, ranges.get_intersection(window) - get_gap_ranges(manifest, node),
+                kUnansweredQueryReason,
+                fmt::format("{} was cut off, and had HEP reports or TURN data of an unknown call", node));
+  }
+}
+
+}  // namespace
+
+std::set<std::string> list_sniffers_since(const Call& call, const CoverageTable& coverage) {
+  const Timestamp window_start = call.get_start() - kRingingTimeout;
+  std::set<std::string> nodes;
+  for (const auto& [node, history] : coverage) {
+    if (history.membership.end > window_start) nodes.insert(node);
+  }
+  return nodes;
+}
+
+std::set<std::string> list_undecided_nodes(const Call& call, const CallEnd& end,
+                                           const CoverageTable& coverage, Timestamp now) {
+  const std::set<std::string> call_nodes = call.get_nodes();
+  std::set<std::string> nodes;
+  for (const NodeOutages& outages : list_outages(call, end, coverage, now)) {
+    const bool has_sip = outages.traffic == pb::Coverage::SIP && !coverage.at(outages.node).entries.empty();
+    if (!has_sip && !call_nodes.contains(outages.node)) nodes.insert(outages.node);
+  }
+  return nodes;
+}
+
+std::vector<pb::ManifestGap> find_possible_gaps(const Call& call, const CallEnd& end,
+                                                const CoverageTable& coverage, const pb::Manifest& manifest,
+                                                Timestamp now) {
+  std::vector<pb::ManifestGap> gaps = find_hiding_outages(call, end, coverage, manifest, now);
+  add_unanswered_queries(coverage, manifest, {call.get_start(), end.is_open ? now : end.time + kTailDuration},
+                         gaps);
   std::ranges::stable_sort(gaps, {}, [](const pb::ManifestGap& gap) { return gap.range().start(); });
   return gaps;
 }

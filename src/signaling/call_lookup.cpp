@@ -7,6 +7,7 @@
 #include "signaling/channel_handler.h"
 #include "signaling/leg_records.h"
 #include "signaling/previous_calls.h"
+#include "signaling/unanswered_queries.h"
 
 namespace callcap::signaling {
 namespace {
@@ -68,7 +69,10 @@ CallLookup::Lookup* CallLookup::open_lookup(const LookupKeys& keys) {
 
 void CallLookup::remove_oldest_lookup() {
   auto& [id, lookup] = *lookups_.begin();
-  if (!lookup.is_resolved) channels_.report_lost_messages(id.keys, get_packet_range(id.start));
+  if (!lookup.is_resolved) {
+    channels_.report_lost_messages(id.keys, get_packet_range(id.start));
+    report_unanswered_query(state_);
+  }
   take_packets(lookup);
   lookups_.erase(lookups_.begin());
 }

@@ -4,6 +4,7 @@
 #include "protocol/turn.h"
 #include "records/conversions.h"
 #include "signaling/call_identity.h"
+#include "signaling/unanswered_queries.h"
 
 namespace callcap::signaling {
 namespace {
@@ -142,8 +143,9 @@ void TurnMonitor::send_unexplained_traffic() {
   Timestamp start = kMaxTimestamp;
   Endpoint previous;
   for (const auto& [key, traffic] : traffic_) {
-    if (key.node != kThisNode || traffic.has_leg || traffic.range.end <= next_report_time_ - kReportInterval)
-      continue;
+    if (key.node != kThisNode || traffic.has_leg) continue;
+    report_unanswered_query(state_);
+    if (traffic.range.end <= next_report_time_ - kReportInterval) continue;
     start = std::min(start, std::max(traffic.range.start, next_report_time_ - kReportInterval));
     if (std::exchange(previous, key.relayed) != key.relayed)
       item.add_relayed_addresses(encode_endpoint(key.relayed));

@@ -14,6 +14,7 @@
 #include "manifest/media_expiry.h"
 #include "manifest/possible_gaps.h"
 #include "manifest/timeouts.h"
+#include "records/unanswered_queries.h"
 #include "unit/manifest/test_records.h"
 
 namespace callcap {
@@ -1704,6 +1705,22 @@ TEST_F(FailoverTest, OutageInsideAGapIsNoPossibleGap) {
   set_other_coverage({{-1000, -100}, {-90, 10}, {20, 20000}});
   EXPECT_THAT(describe_gaps(build_single_manifest()), ElementsAre("other node_down 10 20"));
   EXPECT_THAT(describe_possible_gaps(), ElementsAre("other node_down -100 -90"));
+}
+
+TEST_F(ManifestTest, UnansweredQueryOfAnyNodeIsOnlyAPossibleGap) {
+  add_answered_call(30);
+  add_bye(30);
+  set_coverage("idle", {{-1000, 10}, {20, 20000}});
+  for (const char* node : {"other", "relay"}) {
+    pb::Loss& loss = *coverage[node].entries.front().add_losses();
+    *loss.mutable_range() = to_proto(TimeRange{get_time(15), get_time(55)});
+    loss.set_reason(kUnansweredQueryReason);
+    loss.set_address_owner(node);
+    coverage[node].entries = merge_coverage(coverage[node].entries);
+  }
+  EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
+  EXPECT_THAT(describe_possible_gaps(),
+              ElementsAre("other unanswered_query 0 55", "relay unanswered_query 0 55"));
 }
 
 TEST_F(FailoverTest, PublicationLagIsNoPossibleGap) {
