@@ -54,6 +54,7 @@ def test_promises_hold_under_sequential_faults(scenario, seeds):
     (range(1, 21), [DIFFICULT_CALLS]),
     (range(1, 6), [ALL_FEATURES]),
     (range(1, 4), [B2BUAS_AND_FAILURES]),
+    (range(1, 4), [B2BUAS_AND_FAILURES, "--fault-count", "0"]),
     (range(1, 11), [ORDINARY_CALLS, "--overload"]),
     (range(1, 6), [ORDINARY_CALLS, "--sniffer-faults"]),
 ])

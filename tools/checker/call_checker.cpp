@@ -20,6 +20,9 @@ constexpr Microseconds kMaxEvidenceDistance = 10 * kSecond;
 constexpr Microseconds kTransactionTimeout = 32 * kSecond;
 // A node captures again within this time after its outage.
 constexpr Microseconds kMaxResumeDelay = 2 * kSecond;
+// Possible gaps are within these times before the start and after the end of their call.
+constexpr Microseconds kPossibleGapLookback = 300 * kSecond;
+constexpr Microseconds kPossibleGapTail = 40 * kSecond;
 
 // True if `gap` states that its own node did not capture.
 bool is_capture_loss(const ReportedGap& gap) {
@@ -67,7 +70,9 @@ class CallChecker {
     gaps_ = answer.gaps;
     match_packets(packets);
     check_order();
-    if (!answer.possible_gaps.empty()) named_nodes_ = find_named_nodes(topology_, packets);
+    if (!answer.possible_gaps.empty())
+      named_nodes_ = find_named_nodes(topology_, add_capturable_packets(packets));
+    check_possible_gaps(answer);
     check_losses(answer.gaps, answer.possible_gaps);
     for (const ReportedGap& gap : answer.gaps) check_gap(gap);
     check_legs(answer.call_ids);
@@ -380,12 +385,47 @@ class CallChecker {
            (observation.time <= call.setup_end + kSecond || call.has_feature(Feature::kTransfer));
   }
 
-  // A possible gap counts only during a real outage of a node that no packet of the dump names.
+  bool may_be_in_outage(const ExpectedObservation& observation) const {
+    return std::ranges::any_of(options_.outages,
+                               [&](const NodeWindow& outage) { return may_be_inside(observation, outage); });
+  }
+
+  // A captured packet names its nodes even if the dump withholds it.
+  std::vector<DumpedPacket> add_capturable_packets(std::vector<DumpedPacket> packets) const {
+    for (const ExpectedObservation& observation : expected_) {
+      if (!may_be_in_outage(observation)) packets.push_back({.frame = observation.frame});
+    }
+    return packets;
+  }
+
+  // A possible gap counts only during a real outage of a node that no captured packet names.
   bool is_in_possible_gap(const ExpectedObservation& observation, const ReportedGap& gap) const {
     return !named_nodes_.contains(topology_.get_points()[observation.tap.point_index].node_index) &&
-           may_be_inside(observation, gap.window) &&
-           std::ranges::any_of(options_.outages,
-                               [&](const NodeWindow& outage) { return may_be_inside(observation, outage); });
+           may_be_inside(observation, gap.window) && may_be_in_outage(observation);
+  }
+
+  // The fault can be that of another node, which delays the publication of the listed one.
+  void check_possible_gaps(const ReportedCall& answer) {
+    const Microseconds earliest_start =
+        std::min(answer.start, start_time_ + plan_.packets[0].time) - kPossibleGapLookback - tolerance_;
+    for (const ReportedGap& gap : answer.possible_gaps) {
+      const NodeWindow& window = gap.window;
+      const auto overlaps_window = [&](const NodeWindow& outage) {
+        return outage.start <= window.end + tolerance_ && window.start - tolerance_ <= outage.end;
+      };
+      const auto repeats_gap = [&](const ReportedGap& other) {
+        return &other < &gap && other.window.node == window.node && other.reason == gap.reason &&
+               other.window.start < window.end && window.start < other.window.end;
+      };
+      if (std::ranges::any_of(options_.outages, overlaps_window) &&
+          std::ranges::none_of(answer.possible_gaps, repeats_gap) && window.start >= earliest_start &&
+          window.end <= answer.end + kPossibleGapTail)
+        continue;
+      add_violation(
+          Violation::kNeedlessGap,
+          fmt::format("possible {} gap on {} from {:.6f} to {:.6f} s", gap.reason, window.node,
+                      to_seconds(window.start - start_time_), to_seconds(window.end - start_time_)));
+    }
   }
 
   void check_losses(const std::vector<ReportedGap>& gaps, const std::vector<ReportedGap>& possible_gaps) {
@@ -410,8 +450,7 @@ class CallChecker {
         report_.withheld_observation_count += !is_explained;
         if (!can_link_legs(observation)) continue;
         has_explained_message_gap_ |= is_explained;
-        has_signaling_outage_ |= std::ranges::any_of(
-            options_.outages, [&](const NodeWindow& outage) { return may_be_inside(observation, outage); });
+        has_signaling_outage_ |= may_be_in_outage(observation);
       } else if (!is_unrecognizable(observation) &&
                  std::ranges::none_of(possible_gaps, [&](const ReportedGap& gap) {
                    return is_in_possible_gap(observation, gap);

@@ -40,6 +40,7 @@ void parse_manifest(const json& manifest, ReportedCall& call) {
   call.packet_count = manifest.at("packet_count");
   call.gaps = parse_gaps(manifest.at("gaps"));
   call.possible_gaps = parse_gaps(manifest.value("possible_gaps", json::array()));
+  if (!call.possible_gaps.empty()) call.end = parse_time(manifest, "end");
   for (const json& finding : manifest.at("findings")) {
     call.findings.push_back(
         {finding.at("kind"), get_optional_text(finding, "node"), get_optional_text(finding, "direction")});

@@ -27,6 +27,7 @@ struct ReportedCall {
   std::string id;
   std::vector<std::string> call_ids;
   Microseconds start = 0;
+  Microseconds end = 0;  // Set only with `possible_gaps`.
   Microseconds sealed_at = 0;
   uint64_t packet_count = 0;
   std::vector<ReportedGap> gaps;  // In state not_found, the outages.

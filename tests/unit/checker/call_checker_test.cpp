@@ -185,6 +185,7 @@ class PossibleGapCheckTest : public CallCheckerTest {
     packets_.resize(1);
     for (const char* node : {"proxy1", "relay1", "gw1"}) add_outage(node, 0, plan_.end);
     add_gap("gw1", 0, plan_.end);
+    manifest_["end"] = format_time(plan_.end);
     manifest_["possible_gaps"] = std::exchange(manifest_["gaps"], json::array());
     for (const char* node : {"proxy1", "relay1"}) add_gap(node, 0, plan_.end);
   }
@@ -213,6 +214,35 @@ TEST_F(PossibleGapCheckTest, ExcusesThePacketsOfAnUnnamedNodeInItsOutage) {
 TEST_F(PossibleGapCheckTest, ExcusesNothingWithoutAnOutage) {
   options_.outages.pop_back();
   expect_only_violation(kSilentLoss, gateway_packet_count_);
+}
+
+TEST_F(PossibleGapCheckTest, ExcusesNothingOnANodeThatAWithheldPacketNames) {
+  options_.outages.erase(options_.outages.begin(), options_.outages.end() - 1);
+  EXPECT_EQ(check_dump().get_violation_count(kSilentLoss), gateway_packet_count_);
+}
+
+TEST_F(PossibleGapCheckTest, EntryWithoutAFaultIsNeedless) {
+  json& gap = manifest_["possible_gaps"].emplace_back(json(manifest_["possible_gaps"][0]));
+  gap["start"] = format_time(-20 * kSecond);
+  gap["end"] = format_time(-10 * kSecond);
+  expect_only_violation(kNeedlessGap);
+}
+
+TEST_F(PossibleGapCheckTest, RepeatedEntryIsNeedless) {
+  manifest_["possible_gaps"].push_back(json(manifest_["possible_gaps"][0]));
+  expect_only_violation(kNeedlessGap);
+}
+
+TEST_F(PossibleGapCheckTest, EntryBeyondTheWindowOfTheCallIsNeedless) {
+  json& gap = manifest_["possible_gaps"][0];
+  gap["start"] = format_time(-300 * kSecond);
+  gap["end"] = format_time(plan_.end + 40 * kSecond);
+  EXPECT_TRUE(check_dump().violations.empty());
+  gap["end"] = format_time(plan_.end + 41 * kSecond);
+  expect_only_violation(kNeedlessGap);
+  gap["start"] = format_time(-301 * kSecond);
+  gap["end"] = format_time(plan_.end);
+  expect_only_violation(kNeedlessGap);
 }
 
 TEST_F(PossibleGapCheckTest, ExcusesNothingOnAnotherNode) {
