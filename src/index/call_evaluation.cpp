@@ -238,7 +238,7 @@ void add_possible_gaps(const Call& call, const CoverageSnapshot& coverage, CallE
   const CoverageTable& table = coverage.timelines.get_table(get_timeline(call));
   const int64_t last_day = call.get_start() / kDay;
   std::set<std::string> keys;
-  for (const std::string& node : list_undecided_nodes(call, result.end, table, coverage.time)) {
+  for (const std::string& node : list_undecided_nodes(call, result.manifest, table, coverage.time)) {
     const int64_t first_day =
         std::max(last_day - kTrafficHistoryDayCount, table.at(node).membership.start / kDay);
     for (int64_t day = first_day; day < last_day; ++day) keys.insert(make_coverage_key(day, node));

@@ -15,6 +15,10 @@ namespace {
 // An INVITE that follows the end of a call by more than this is another call.
 constexpr Duration kMaxRetryDelay = 40 * kSecond;
 
+Timestamp get_window_end(const pb::Manifest& manifest, Timestamp now) {
+  return manifest.end() == 0 ? now : manifest.end() + kMaxRetryDelay;
+}
+
 // A node without any coverage may have had any traffic.
 pb::Coverage::Traffic find_traffic(const CoverageHistory& history) {
   pb::Coverage::Traffic traffic = history.entries.empty() ? pb::Coverage::SIP : pb::Coverage::NO_CALL;
@@ -38,11 +42,10 @@ struct NodeOutages {
   }
 };
 
-std::vector<NodeOutages> list_outages(const Call& call, const CallEnd& end, const CoverageTable& table,
-                                      Timestamp now) {
+std::vector<NodeOutages> list_outages(const Call& call, const pb::Manifest& manifest,
+                                      const CoverageTable& table, Timestamp now) {
   // An earlier attempt can have been ringing until the first captured one.
-  const TimeRange window = {call.get_start() - kRingingTimeout,
-                            end.is_open ? now : end.time + kMaxRetryDelay};
+  const TimeRange window = {call.get_start() - kRingingTimeout, get_window_end(manifest, now)};
   const Timestamp first_covered_time = find_first_covered_time(table);
   std::vector<NodeOutages> outages;
   for (const auto& [node, history] : table) {
@@ -80,7 +83,7 @@ RangeSet get_gap_ranges(const pb::Manifest& manifest, const std::string& node) {
 std::vector<pb::ManifestGap> find_hiding_outages(const Call& call, const CallEnd& end,
                                                  const CoverageTable& coverage, const pb::Manifest& manifest,
                                                  Timestamp now) {
-  const std::vector<NodeOutages> all_outages = list_outages(call, end, coverage, now);
+  const std::vector<NodeOutages> all_outages = list_outages(call, manifest, coverage, now);
   if (all_outages.empty()) return {};
   // A relay that captures names itself in the records of the call, even if its controller does not.
   RangeSet hidden_leg_times;
@@ -145,11 +148,11 @@ std::set<std::string> list_sniffers_since(const Call& call, const CoverageTable&
   return nodes;
 }
 
-std::set<std::string> list_undecided_nodes(const Call& call, const CallEnd& end,
+std::set<std::string> list_undecided_nodes(const Call& call, const pb::Manifest& manifest,
                                            const CoverageTable& coverage, Timestamp now) {
   const std::set<std::string> call_nodes = call.get_nodes();
   std::set<std::string> nodes;
-  for (const NodeOutages& outages : list_outages(call, end, coverage, now)) {
+  for (const NodeOutages& outages : list_outages(call, manifest, coverage, now)) {
     const bool has_sip = outages.traffic == pb::Coverage::SIP && !coverage.at(outages.node).entries.empty();
     if (!has_sip && !call_nodes.contains(outages.node)) nodes.insert(outages.node);
   }
@@ -160,8 +163,7 @@ std::vector<pb::ManifestGap> find_possible_gaps(const Call& call, const CallEnd&
                                                 const CoverageTable& coverage, const pb::Manifest& manifest,
                                                 Timestamp now) {
   std::vector<pb::ManifestGap> gaps = find_hiding_outages(call, end, coverage, manifest, now);
-  add_unanswered_queries(coverage, manifest, {call.get_start(), end.is_open ? now : end.time + kTailDuration},
-                         gaps);
+  add_unanswered_queries(coverage, manifest, {call.get_start(), get_window_end(manifest, now)}, gaps);
   std::ranges::stable_sort(gaps, {}, [](const pb::ManifestGap& gap) { return gap.range().start(); });
   return gaps;
 }

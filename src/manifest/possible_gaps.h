@@ -11,7 +11,7 @@ std::set<std::string> list_sniffers_since(const Call& call, const CoverageTable&
 
 // Returns the nodes outside the call that have an outage near it, and no SIP in `coverage`. Their coverage of
 // earlier days decides whether find_possible_gaps lists them.
-std::set<std::string> list_undecided_nodes(const Call& call, const CallEnd& end,
+std::set<std::string> list_undecided_nodes(const Call& call, const pb::Manifest& manifest,
                                            const CoverageTable& coverage, Timestamp now);
 
 // In order of start. Omits the outages that the gaps of `manifest` contain.

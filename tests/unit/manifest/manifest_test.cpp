@@ -1723,6 +1723,14 @@ TEST_F(ManifestTest, UnansweredQueryOfAnyNodeIsOnlyAPossibleGap) {
               ElementsAre("other unanswered_query 0 55", "relay unanswered_query 0 55"));
 }
 
+TEST_F(ManifestTest, SealedCallWithoutACapturedEndListsNoMuchLaterOutage) {
+  add_answered_call(10);
+  for (const char* node : {"proxy", "relay", "gateway"}) set_coverage(node, {{-1000, 12}});
+  set_coverage("other", {{-1000, 90'000}});
+  set_traffic("other", pb::Coverage::SIP);
+  EXPECT_THAT(describe_possible_gaps(100'000), IsEmpty());
+}
+
 TEST_F(FailoverTest, PublicationLagIsNoPossibleGap) {
   set_other_coverage({{-1000, 30}});
   EXPECT_THAT(describe_possible_gaps(45), IsEmpty());
