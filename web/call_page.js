@@ -38,6 +38,7 @@ function createHeading(manifest, buttons = []) {
       isSealed && createBadge(`${gapCount || 'no'} ${gapCount === 1 ? 'gap' : 'gaps'}`, gapCount ? 'warning' : 'good'),
       isSealed && possibleGapCount > 0 &&
         createBadge(`${possibleGapCount} possible ${possibleGapCount === 1 ? 'gap' : 'gaps'}`, 'neutral'),
+      isSealed && manifest.is_end_confirmed === false && createBadge('end not confirmed', 'warning'),
       manifest.is_kept && createBadge('kept', 'neutral'),
       createHtml('div', {class: 'actions'}, buttons)),
     createHtml('dl', {class: 'facts'}, facts.map(([name, value]) =>

@@ -75,6 +75,7 @@ interface Manifest {
   start: string;
   end: string | null;
   end_reason?: string;
+  is_end_confirmed?: boolean;
   is_kept: boolean;
   packet_count: number;
   legs: Leg[];

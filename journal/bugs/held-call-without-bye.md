@@ -5,7 +5,7 @@
 **Cause.** Silence never ended a call on hold, although most parties continue their RTCP during a hold.
 
 **Fix.** If the last four slices with packets have no SIP and no RTP, are at most 10 s apart, and an RTCP stream spans them, the call's reports do
-not depend on its audio. Then 30 s of captured silence end it as `media_timeout`. If it resumes, the [seal is withdrawn](call-in-progress-stays-sealed.md).
+not depend on its audio. Then 30 s of captured silence end it as `media_timeout`. If it resumes, the [seal is revoked](../unconfirmed-seals.md).
 
 **Test.** `HeldMediaTest`.
 

@@ -1,6 +1,6 @@
 # A call in progress is sealed while its nodes are unreachable
 
-**Found by** a model that reviewed the manual. Open.
+**Found by** a model that reviewed the manual. The answer now [states the doubt](../unconfirmed-seals.md).
 
 **Why the index cannot decide.** Suppose that one failure domain has a call's proxy and relay, and is cut off at time t. In one run the
 call ends at t + 1 s, and in another it continues. The other nodes receive the same messages in both. At t + 61 s, the first run requires
@@ -18,7 +18,7 @@ cover three cases in which the system does know:
 | Case | Result |
 |---|---|
 | A new call whose sniffer is reachable | [Fixed](new-call-not-found.md). The argument confused what the index knows with what the cluster knows |
-| The nodes return, and their records show that the call continues | [Fixed](call-in-progress-stays-sealed.md), unless a client has seen the seal. `not_yet_sealed` would then be true, but it would withdraw a confirmed dump. Each revision has the packets so far, and a gap for the rest |
+| The nodes return, and their records show that the call continues | [Fixed](../unconfirmed-seals.md): the seal is revoked |
 | The sniffers are reachable, but publish no coverage for 55 s because nothing can be stored | [Fixed](stalled-storage-seals-calls.md) |
 
-**Test.** `IndexKnownIssueTest` expects the failure of the two undecidable cases, and of the call that stays sealed after a lookup.
+**Test.** `UnconfirmedSealTest`. `IndexKnownIssueTest` expects the failure of the silent held call.

@@ -120,6 +120,7 @@ class Download {
 HttpResponse add_revision_headers(HttpResponse response, const pb::Manifest& manifest) {
   response.headers["Callcap-Id"] = manifest.id();
   response.headers["Callcap-Revision"] = manifest.revision();
+  response.headers["Callcap-End-Confirmed"] = manifest.is_end_confirmed() ? "true" : "false";
   return response;
 }
 

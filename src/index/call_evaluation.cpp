@@ -8,7 +8,6 @@
 #include "fragment/fragment.h"
 #include "index/row_losses.h"
 #include "index/search_terms.h"
-#include "index/tentative_seals.h"
 #include "manifest/deletions.h"
 #include "manifest/kept_call.h"
 #include "manifest/manifest.h"
@@ -137,7 +136,8 @@ pb::Record make_seal_record(const CallLeg& leg, const EvaluatedCall& call) {
   seal.set_last_start_offset(last_start - record.time());
   seal.set_is_shed(manifest.state() == pb::Manifest::NOT_CAPTURED);
   seal.set_awaits_keep(call.awaits_keep());
-  seal.set_is_tentative(call.is_seal_tentative);
+  if (!call.is_seal_final && !seal.is_shed())
+    seal.set_assumed_end(std::max(call.end.last_progress, call.legs.front().start));
   if (call.late_publication) {
     seal.set_published_node_count(call.late_publication->node_count);
     seal.set_published_at(call.late_publication->time);
@@ -295,19 +295,38 @@ CallEnd evaluate_end(const Call& call, const CoverageSnapshot& coverage, CallEva
   return end;
 }
 
-// Withdraws the seals of `call` if all are tentative, and it would not be due without them.
-void withdraw_early_seals(Call& call, const CoverageSnapshot& coverage, CallEvaluation& evaluation,
-                          EvaluatedCall& result) {
-  if (find_seal_time(call) == 0 || has_permanent_seal(call)) return;
-  Call unsealed_call = call;
-  const std::vector<const pb::Record*> seals = take_tentative_seals(unsealed_call);
-  const CallEnd end = evaluate_end(unsealed_call, coverage, evaluation);
-  if (evaluation.needs_coverage || is_past_seal_timeout(call, end, coverage) ||
-      is_window_published(call, end, coverage.timelines.get_table(get_timeline(call))))
-    return;
-  for (const pb::Record* seal : seals)
-    result.required_writes.push_back(make_record_row(make_withdrawal(*seal)));
-  call = std::move(unsealed_call);
+bool is_final_seal(const pb::Record* record) {
+  return record->has_seal() && !record->seal().is_shed() && !is_unconfirmed_seal(record);
+}
+
+// Removes the unconfirmed seals after which `call` was in progress, and returns whether it had any. A
+// revocation needs no record, because each read finds the records that caused it on a quorum.
+bool remove_void_seals(Call& call, const CoverageSnapshot& coverage) {
+  if (std::ranges::none_of(call.get_records(pb::Record::kSeal), is_unconfirmed_seal) || call.find_refusal())
+    return false;
+  const Timestamp progress =
+      find_call_end(call, coverage.timelines.get_table(get_timeline(call))).last_progress;
+  size_t removed_count = 0;
+  for (CallLeg& leg : call.legs) {
+    removed_count += std::erase_if(leg.records, [&](const pb::Record* record) {
+      return is_unconfirmed_seal(record) &&
+             progress > std::max(record->seal().sealed_at(), record->seal().assumed_end());
+    });
+  }
+  return removed_count != 0;
+}
+
+// Returns the `sealed_at` of a call that has no valid seal, or 0 if it is not due.
+Timestamp find_new_seal_time(const Call& call, const EvaluatedCall& result, const CoverageSnapshot& coverage,
+                             const CoverageTable& table) {
+  const CallEnd& end = result.end;
+  if (!result.has_void_seal || !is_past_seal_timeout(call, end, coverage))
+    return is_ready_to_seal(call, end, coverage, table) ? coverage.time : 0;
+  // The records that void a seal can arrive after the call's timeout. Every lookup since that timeout has
+  // then answered `sealed`. The end that silence gives, however, can precede answers that the call is in
+  // progress.
+  if (!end.is_open && !end.is_observed()) return coverage.time;
+  return std::min(coverage.time, end.earliest_time + kSealTimeout);
 }
 
 void complete_evaluation(const RowSet& legs, Call& call, const CoverageSnapshot& coverage,
@@ -315,11 +334,12 @@ void complete_evaluation(const RowSet& legs, Call& call, const CoverageSnapshot&
                          EvaluatedCall& result) {
   const CoverageTable& table = coverage.timelines.get_table(get_timeline(call));
   const Timestamp sealed_at = find_seal_time(call);
-  result.is_newly_sealed = sealed_at == 0 && is_ready_to_seal(call, result.end, coverage, table);
+  const Timestamp new_seal_time = sealed_at == 0 ? find_new_seal_time(call, result, coverage, table) : 0;
+  result.is_newly_sealed = new_seal_time != 0;
   Timestamp last_write_time = sealed_at == 0 ? kMaxTimestamp - 1 : sealed_at;
   if (sealed_at != 0 || result.is_newly_sealed) {
-    result.late_publication = find_late_publication(
-        call, result.end, table, sealed_at != 0 ? sealed_at : coverage.time, coverage.time);
+    result.late_publication =
+        find_late_publication(call, result.end, table, std::max(sealed_at, new_seal_time), coverage.time);
     if (result.late_publication) last_write_time = std::max(last_write_time, result.late_publication->time);
   }
   const TimeRange write_times =
@@ -337,14 +357,13 @@ void complete_evaluation(const RowSet& legs, Call& call, const CoverageSnapshot&
       !call.find_refusal()) {
     result.manifest.set_state(pb::Manifest::NOT_YET_SEALED);
   } else {
-    result.manifest = build_manifest(call, result.end, table,
-                                     result.is_newly_sealed ? coverage.time : sealed_at, coverage.time);
+    result.manifest =
+        build_manifest(call, result.end, table, std::max(sealed_at, new_seal_time), coverage.time);
     for (pb::WithheldRange& range : list_withheld_ranges(call))
       *result.manifest.add_withheld_ranges() = std::move(range);
     result.has_unkept_leg |= lacks_kept_search_entry(call, result.manifest);
-    result.is_seal_tentative = scope == ManifestScope::kFinalCalls &&
-                               result.manifest.state() == pb::Manifest::SEALED && !has_permanent_seal(call) &&
-                               may_continue(call, result.end, result.manifest);
+    result.is_seal_final = result.manifest.is_end_confirmed() ||
+                           std::ranges::any_of(call.get_records(pb::Record::kSeal), is_final_seal);
   }
   add_required_writes(legs, call, cache, result);
 }
@@ -493,7 +512,6 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
     const bool is_kept = !call.get_records(pb::Record::kKeep).empty();
     if ((is_expired && !is_kept) || result.nodes.empty() || !has_call_evidence(call)) continue;
     result.has_seal_record = !call.get_records(pb::Record::kSeal).empty();
-    remove_withdrawn_seals(call);
     for (const pb::Record* record : call.get_records(pb::Record::kFragment))
       add_kept_block(record->fragment(), result.kept_blocks);
     if (is_kept) list_unkept_records(call, result);
@@ -516,7 +534,7 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
       const bool lacks_kept_coverage = is_expired && (result.shards & ~coverage.shards);
       evaluation.needs_coverage |= !(result.shards & coverage.shards) || lacks_kept_coverage;
       evaluation.coverage_shards |= result.shards;
-      if (!evaluation.needs_coverage) withdraw_early_seals(call, coverage, evaluation, result);
+      if (!evaluation.needs_coverage) result.has_void_seal = remove_void_seals(call, coverage);
       if (!evaluation.needs_coverage) result.end = evaluate_end(call, coverage, evaluation);
       if (!evaluation.needs_coverage) complete_evaluation(legs, call, coverage, scope, cache, arena, result);
       if (!evaluation.needs_coverage && lists_possible_gaps)

@@ -41,6 +41,11 @@ struct CoverageSnapshot {
   std::vector<pb::Row> get_unreplicated_rows(Timestamp end) const;
 };
 
+// True for a seal that later activity of its call makes void.
+inline bool is_unconfirmed_seal(const pb::Record* record) {
+  return record->seal().assumed_end() != 0 || record->seal().is_tentative();
+}
+
 struct EvaluatedCall {
   Status status;  // If not OK, only `legs` is valid.
   std::vector<LegScope> legs;
@@ -53,8 +58,9 @@ struct EvaluatedCall {
   CallEnd end;
   pb::Manifest manifest;
   bool is_newly_sealed = false;
-  bool is_seal_tentative = false;
-  bool has_seal_record = false;  // Withdrawn ones count, because their search entries remain.
+  bool has_void_seal = false;
+  bool is_seal_final = false;
+  bool has_seal_record = false;  // Void ones count, because their search entries remain.
   std::optional<LatePublication> late_publication;
   // Seal records and unreplicated records. They must be on a quorum before `manifest` is given to a client.
   std::vector<pb::Row> required_writes;
@@ -82,8 +88,7 @@ struct CallEvaluation {
 };
 
 // With kFinalCalls, the manifest of a call that is not yet sealed has only its state, and a deleted call that
-// awaits erasure is a result too. Its results must not reach a client, because their seals can be tentative.
-// kPossibleGaps is kAllCalls with Manifest.possible_gaps, which need the coverage of all sniffers.
+// awaits erasure is a result too. kPossibleGaps is kAllCalls with Manifest.possible_gaps.
 enum class ManifestScope : uint8_t { kAllCalls, kFinalCalls, kPossibleGaps };
 
 // `legs` has a row, possibly empty, for each leg that was read.

@@ -126,7 +126,7 @@ Task<Status> Sealer::seal_legs(std::vector<LegId> legs, const CoverageSnapshot& 
   std::map<LegId, const EvaluatedCall*> unfinished_calls;  // The oldest of each leg.
   std::set<LegId> awaiting_legs;                           // Those with records that await erasure.
   for (const EvaluatedCall& call : *calls) {
-    if (call.is_final() && call.is_newly_sealed) count_seal(call.manifest);
+    if (call.is_final() && call.is_newly_sealed && !call.has_void_seal) count_seal(call.manifest);
     if (call.awaits_erasure) {
       for (const LegScope& leg : call.legs) awaiting_legs.insert(leg.id);
       continue;

@@ -1,5 +1,6 @@
 #include "index/unsealed_legs.h"
 
+#include "index/call_evaluation.h"
 #include "index/search_terms.h"
 #include "manifest/call.h"
 #include "manifest/timeouts.h"
@@ -29,6 +30,7 @@ void UnsealedLegs::apply_rows(std::span<const RowView> rows, Timestamp now) {
 void UnsealedLegs::apply_row(const RowView& row, Timestamp now, google::protobuf::Arena& arena) {
   const LegId id = parse_leg_key(row.key);
   RangeSet finished;
+  bool has_unconfirmed_seal = false;
   for (std::string_view values = row.values; !values.empty();) {
     const std::string_view value = take_value(values).value_or("");
     const RecordHeader header = read_record_header(value);
@@ -44,9 +46,12 @@ void UnsealedLegs::apply_row(const RowView& row, Timestamp now, google::protobuf
       case pb::Record::kExpectation:
         add_record(id, parse_record(value, arena), now);
         break;
-      case pb::Record::kSeal:
-        finished.add_range(add_seal(id, parse_record(value, arena), now));
+      case pb::Record::kSeal: {
+        const pb::Record& record = parse_record(value, arena);
+        finished.add_range(add_seal(id, record, now));
+        has_unconfirmed_seal |= is_unconfirmed_seal(&record);
         break;
+      }
       // The next read turns a claim into a fragment.
       case pb::Record::kGap:
         if (parse_message<pb::Record>(value).gap().claims_withheld()) track_leg(id, header.time, now);
@@ -66,6 +71,8 @@ void UnsealedLegs::apply_row(const RowView& row, Timestamp now, google::protobuf
         break;
     }
   }
+  if (const auto leg = legs_.find(id); has_unconfirmed_seal && leg != legs_.end())
+    leg->second.may_continue = true;
   if (!finished.is_empty()) remove_starts(id, finished);
 }
 
@@ -75,8 +82,6 @@ void UnsealedLegs::track_kept_leg(const LegId& id, Timestamp record_time, Timest
 
 TimeRange UnsealedLegs::add_seal(const LegId& id, const pb::Record& record, Timestamp now) {
   if (record.seal().awaits_keep()) track_kept_leg(id, record.time(), now);
-  if (Leg* const leg = record.seal().is_withdrawn() ? track_leg(id, record.time(), now) : nullptr)
-    leg->has_withdrawn_seal = true;
   const pb::SearchEntry& entry = record.seal().search_entry();
   if (entry.call_start() != 0) unstored_terms_[{entry.call_start(), id}] += join_terms(entry);
   return {record.time(), record.time() + record.seal().last_start_offset() + 1};
@@ -91,7 +96,7 @@ void UnsealedLegs::remove_starts(const LegId& id, const RangeSet& finished) {
   // A relay session after the end can be another call with this LegId, which has no start of its own.
   const bool may_be_reused = leg.last_end != 0 && leg.last_session_time > leg.last_end + kSecond;
   if (leg.starts.empty() && !may_be_reused && !leg.may_await_keep && !leg.may_await_erasure &&
-      !leg.has_withdrawn_seal)
+      !leg.may_continue)
     legs_.erase(entry);
 }
 

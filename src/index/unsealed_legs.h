@@ -52,9 +52,9 @@ class UnsealedLegs {
     Timestamp last_session_time = 0;  // When a relay last started a session with this LegId.
     Timestamp updated_at = 0;
     bool has_parent = false;
-    bool may_await_keep = false;      // Only remove_leg removes such a leg.
-    bool may_await_erasure = false;   // Likewise. It has a record from after the end of a tombstone.
-    bool has_withdrawn_seal = false;  // Likewise.
+    bool may_await_keep = false;     // Only remove_leg removes such a leg.
+    bool may_await_erasure = false;  // Likewise. It has a record from after the end of a tombstone.
+    bool may_continue = false;       // Likewise. Its seal is unconfirmed, and a record can have made it void.
     std::vector<Start> starts;
   };
 

@@ -35,13 +35,14 @@ class CallEndFinder {
   CallEnd find_end() const {
     CallEnd end;
     bool has_missed_end = false;
+    bool has_only_captured_ends = true;
     Timestamp last_evidence =
         std::max(std::min(last_media_, call_.get_start()), last_media_ - kMediaTrailDuration);
     for (const CallLeg& leg : call_.legs) {
       for (const pb::Record* record : leg.states) {
         const pb::LegRecord& state = record->leg_state();
-        CallEnd state_end = state.end() != 0 ? CallEnd{find_first_end(leg, *record), state.end_reason()}
-                                             : infer_end(leg, *record);
+        CallEnd state_end = state.end() != 0 ? get_published_end(leg, *record) : infer_end(leg, *record);
+        has_only_captured_ends &= state_end.basis == EndBasis::kMessage && !state.has_open_side();
         const bool is_retransmission = state_end.time < state.end();
         if (state.has_open_side() && last_media_ > state_end.time + kMediaTrailDuration)
           state_end.time = last_media_;
@@ -67,6 +68,10 @@ class CallEndFinder {
                                (last_dialog_end_ < end.time && (last_media_ != 0 || has_capture_gap_) &&
                                 call_.is_answered() && !is_on_hold() && !is_only_dialog_observed_);
     end.earliest_time = follows_media ? std::min(end.time, last_evidence) : end.time;
+    end.has_only_captured_ends = has_only_captured_ends && !end.is_open;
+    // For a call that can be silent, captured signaling without a BYE shows that it continues.
+    end.last_progress =
+        std::max(std::min(end.time, get_last_activity()), end.may_be_silent ? end.earliest_time : 0);
     return end;
   }
 
@@ -316,6 +321,11 @@ class CallEndFinder {
     return missed_end != 0 ? missed_end : end;
   }
 
+  CallEnd get_published_end(const CallLeg& leg, const pb::Record& record) const {
+    const std::string& reason = record.leg_state().end_reason();
+    return {find_first_end(leg, record), reason, get_published_end_basis(reason)};
+  }
+
   // Returns the earliest time at which the dialog of `record` can have ended, if that is before its BYE.
   std::optional<Timestamp> find_missed_end(const CallLeg& leg, const pb::Record& record) const {
     const Timestamp end = record.leg_state().end();
@@ -399,58 +409,88 @@ class CallEndFinder {
     return hop;
   }
 
+  // True if `other_end`, of another leg, probably ended `record` too, while its node was down. Only captured
+  // media disproves that, because the ports' next calls give this one gaps.
+  bool may_have_missed_end(const pb::Record& record, const HopCoverage& hop, Timestamp other_end) const {
+    if (other_end < record.time()) return false;
+    const TimeRange end_times = {std::max(record.time(), other_end - kSecond), other_end + 1};
+    return last_dialog_end_ >= hop.observed_until ||
+           (last_media_ <= other_end + kMediaTrailDuration &&
+            (is_outdated(record) || !hop.signaling.contains_range(end_times)));
+  }
+
   // Infers the end of a leg on a node that has published none.
   CallEnd infer_end(const CallLeg& leg, const pb::Record& record) const {
+    using Evidence = EndEvidence;
     const pb::LegRecord& state = record.leg_state();
-    const auto [signaling, observed_until] = find_hop_coverage(leg, record);
+    const HopCoverage hop = find_hop_coverage(leg, record);
     const Timestamp last_activity =
-        std::max({get_signaling_time(record), last_media_, std::min(last_gap_, observed_until)});
+        std::max({get_signaling_time(record), last_media_, std::min(last_gap_, hop.observed_until)});
+    const bool is_held = is_on_hold();
+    Evidence evidence{.is_shed =
+                          std::ranges::any_of(leg.records, &pb::Record::has_shed) || call_.find_refusal()};
+    if (has_dialog(state)) evidence.phase = is_held ? Evidence::Phase::kOnHold : Evidence::Phase::kAnswered;
 
-    if (std::optional<CallEnd> end = find_end_on_other_node(leg, record)) {
-      if (observed_until <= end->time) return *std::move(end);
-      if (!has_other_open_endpoint(leg, record)) return {std::max(end->time, last_media_), end->reason};
-    }
-    // A node reports nothing about a leg after its refusal, and the silence is that of a shed filter.
-    if (std::ranges::any_of(leg.records, &pb::Record::has_shed) || call_.find_refusal())
-      return {.time = last_activity, .is_open = true};
-    // Another leg's BYE or a downstream rejection, while this node was down, probably ended this leg too.
-    // Only captured media disproves that, because the ports' next calls give this one gaps.
+    std::optional<CallEnd> dialog_end = find_end_on_other_node(leg, record);
     const Timestamp other_end = call_.is_answered() ? last_dialog_end_ : last_end_;
-    const bool has_missed_end =
-        last_media_ <= other_end + kMediaTrailDuration &&
-        (is_outdated(record) ||
-         !signaling.contains_range({std::max(record.time(), other_end - kSecond), other_end + 1}));
-    if (other_end >= record.time() && (last_dialog_end_ >= observed_until || has_missed_end))
-      return {.time = other_end, .is_open = true};
+    if (dialog_end && (hop.observed_until <= dialog_end->time || !has_other_open_endpoint(leg, record))) {
+      evidence.other_end = Evidence::OtherEnd::kCertain;
+    } else if (may_have_missed_end(record, hop, other_end)) {
+      evidence.other_end = Evidence::OtherEnd::kProbable;
+    }
+
     // The node may have missed the answer. Only a node that forwards signaling can hide a hold.
     const bool expects_media = (has_dialog(state) || call_.is_answered() || is_outdated(record)) &&
-                               !is_on_hold() && !is_only_dialog_observed_;
-    const bool expects_reports = is_on_hold() && !is_only_dialog_observed_ && ends_with_periodic_rtcp(call_);
+                               !is_held && !is_only_dialog_observed_;
+    const bool expects_reports = is_held && !is_only_dialog_observed_ && ends_with_periodic_rtcp(call_);
     if ((expects_media || expects_reports) &&
-        (observed_until > last_activity || (!state.is_transit() && has_transit_node_)) &&
+        (hop.observed_until > last_activity || (!state.is_transit() && has_transit_node_)) &&
         is_silent_after(last_activity)) {
-      return {last_activity, "media_timeout"};
+      evidence.media = Evidence::Media::kStopped;
+    } else if (expects_media && is_media_unobserved(last_activity)) {
+      evidence.media = Evidence::Media::kUnobserved;
     }
+
     const Timestamp deadline =
         std::max(last_activity, last_packet_) + (has_dialog(state) ? kInactivityTimeout : kRingingTimeout);
-    if (expects_media && is_media_unobserved(last_activity)) return {.time = last_activity, .is_open = true};
-    if (state.is_unacknowledged() && last_activity <= record.time() &&
-        signaling.contains_range({state.answered_at(), record.time()}))
-      return {std::max(last_media_, last_gap_) > state.answered_at() ? last_activity : record.time(),
-              "ack_timeout"};
     // The end may be in the first range, since the last captured packet, in which the node missed signaling.
-    const RangeSet missed = signaling.get_complement(
+    const RangeSet missed = hop.signaling.get_complement(
         {std::max(get_signaling_time(record), call_.is_answered() ? last_media_ - kMediaTrailDuration : 0),
          deadline});
-    if (!missed.is_empty()) {
-      // Without running media, later withheld packets may all be those of the ports' next calls.
-      const Timestamp outage_start = missed.get_ranges().front().start;
-      return {.time = std::max(outage_start, last_activity),
-              .is_open = true,
-              .earliest_time = call_.is_answered() && expects_media && last_media_ != 0 ? 0 : outage_start};
+    if (state.is_unacknowledged() && last_activity <= record.time() &&
+        hop.signaling.contains_range({state.answered_at(), record.time()})) {
+      evidence.signaling = Evidence::Signaling::kAckMissing;
+    } else if (missed.is_empty()) {
+      evidence.signaling = Evidence::Signaling::kSilent;
     }
-    if (!has_dialog(state)) return {deadline, "ringing_timeout"};
-    return {deadline, is_on_hold() ? "hold_timeout" : "dialog_timeout"};
+
+    switch (decide_end(evidence)) {
+      case EndDecision::kOtherEnd:
+        if (hop.observed_until > dialog_end->time) dialog_end->time = std::max(dialog_end->time, last_media_);
+        return *std::move(dialog_end);
+      case EndDecision::kMediaTimeout:
+        return {last_activity, "media_timeout"};
+      case EndDecision::kAckTimeout:
+        return {std::max(last_media_, last_gap_) > state.answered_at() ? last_activity : record.time(),
+                "ack_timeout"};
+      case EndDecision::kRingingTimeout:
+        return {deadline, "ringing_timeout"};
+      case EndDecision::kHoldTimeout:
+        return {deadline, "hold_timeout"};
+      case EndDecision::kDialogTimeout:
+        return {deadline, "dialog_timeout"};
+      case EndDecision::kOpenAtLastActivity:
+        return {.time = last_activity, .is_open = true};
+      case EndDecision::kOpenAtOtherEnd:
+        return {.time = other_end, .is_open = true};
+      case EndDecision::kOpenAtMissedSignaling:
+        break;
+    }
+    // Without running media, later withheld packets may all be those of the ports' next calls.
+    const Timestamp outage_start = missed.get_ranges().front().start;
+    return {.time = std::max(outage_start, last_activity),
+            .is_open = true,
+            .earliest_time = call_.is_answered() && expects_media && last_media_ != 0 ? 0 : outage_start};
   }
 
   // Returns `leg`, the root of its dialog, and the legs by which nodes that missed their start know them.
@@ -479,7 +519,7 @@ class CallEndFinder {
         // The node of `record` may have taken over the address of a node that then missed the answer.
         const bool shares_dialog = state.end_reason() == "bye" && record.leg_state().is_start_missed();
         if (has_dialog(state) || shares_dialog || (is_upstream && is_in_setup))
-          return CallEnd{find_first_end(*candidate_leg, *candidate), state.end_reason()};
+          return get_published_end(*candidate_leg, *candidate);
       }
     }
     return std::nullopt;
@@ -630,6 +670,19 @@ class CallEndFinder {
 
 CallEnd find_call_end(const Call& call, const CoverageTable& coverage) {
   return CallEndFinder(call, coverage).find_end();
+}
+
+bool is_end_confirmed(const Call& call, const CallEnd& end, bool has_gaps) {
+  if (!end.has_only_captured_ends || !has_gaps) return end.has_only_captured_ends;
+  // A gap can hide the next attempt, or a hop that continues on a node that has reported no leg.
+  const std::vector<const pb::Record*> states = call.get_records(pb::Record::kLegState);
+  const auto is_unreported_hop = [&](const pb::Record* record) {
+    return record->expectation().sees_sip() &&
+           std::ranges::count(states, record->expectation().expected_node(), &pb::Record::node) == 0;
+  };
+  return call.is_answered() && std::ranges::none_of(call.legs, [&](const CallLeg& leg) {
+           return leg.states.empty() || std::ranges::any_of(leg.records, is_unreported_hop);
+         });
 }
 
 CallEnd limit_open_end(const Call& call, CallEnd end, Timestamp sealed_at) {

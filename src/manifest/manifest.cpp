@@ -181,8 +181,7 @@ bool may_have_ended_unseen(const pb::Manifest& manifest, Timestamp time) {
   Timestamp last_message_time = 0;
   for (const pb::ManifestLeg& leg : manifest.legs()) {
     const pb::LegRecord& state = leg.state();
-    last_message_time = std::max({last_message_time, state.last_sdp_time(),
-                                  state.end_reason().ends_with("_timeout") ? 0 : state.end()});
+    last_message_time = std::max({last_message_time, state.last_sdp_time(), state.end()});
   }
   return last_message_time < time && std::ranges::any_of(
                                          manifest.gaps(),
@@ -325,6 +324,7 @@ pb::Manifest build_sealed_manifest(const Call& call, const CallEnd& end, const C
   manifest.set_sealed_at(sealed_at);
   manifest.set_end(end.time);
   manifest.set_end_reason(end.reason);
+  manifest.set_is_end_confirmed(is_end_confirmed(call, end, !gaps.empty()));
   for (pb::ManifestGap& gap : gaps) *manifest.add_gaps() = std::move(gap);
   add_shared_ssrcs(call, manifest);
   add_streams(call, manifest);

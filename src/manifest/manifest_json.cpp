@@ -194,6 +194,7 @@ Json make_manifest_json(const pb::Manifest& manifest) {
   json["start"] = make_time_json(manifest.start());
   json["end"] = make_time_json(manifest.end());
   json["end_reason"] = manifest.end_reason();
+  json["is_end_confirmed"] = manifest.is_end_confirmed();
   json["sealed_at"] = make_time_json(manifest.sealed_at());
   json["is_kept"] = manifest.is_kept();
   json["packet_count"] = manifest.packet_count();
