@@ -60,11 +60,15 @@ class CallCheck:
         checks = {200: self._check_sealed, 404: self._check_not_found, 409: self._check_unsealed,
                   410: self._check_shed}
         previous_status = 404
+        has_final_seal = False
         for answer in self._lookups:
             if answer.status not in STATES:
                 self._reject_answer("invalid_answer", answer)
                 continue
-            if answer.status != previous_status and (previous_status in (200, 410) or answer.status == 404):
+            has_final_seal |= answer.status == 200 and not self._is_seal_revocable(answer)
+            is_revocation = (previous_status, answer.status) == (200, 409) and not has_final_seal
+            if (answer.status != previous_status and not is_revocation
+                    and (previous_status in (200, 410) or answer.status == 404)):
                 self._reject_answer("state_regression", answer, f"after {previous_status}")
             previous_status = answer.status
             if (answer.operation, answer.status) != ("dump", 200):
@@ -73,6 +77,11 @@ class CallCheck:
                     checks[answer.status](answer, body)
                 else:
                     self._reject_answer("invalid_answer", answer, f"with state {body.get('state')}")
+
+    def _is_seal_revocable(self, answer: Exchange) -> bool:
+        if answer.operation == "dump":
+            return answer.headers.get("Callcap-End-Confirmed") == "false"
+        return self._record.read_json(answer).get("is_end_confirmed") is False
 
     def _check_sealed(self, answer: Exchange, manifest: Any) -> None:
         if answer.end < self._call.end:

@@ -74,10 +74,18 @@ def build_revision(packets=PACKETS, comment=b"relay1 gw1 node_down ambiguous she
                 "findings": FINDINGS, "final_status": 200, "end_reason": "bye",
                 "start": format_time(CALL.start), "end": format_time(CALL.end),
                 "state": "sealed", "revision": revision, "call_ids": CALL.get_call_ids(), "gaps": [],
-                "sealed_at": format_time(CALL.end + 45), "packet_count": len(packets), **fields}
+                "sealed_at": format_time(CALL.end + 45), "packet_count": len(packets),
+                "is_end_confirmed": True, **fields}
     headers = {"Callcap-Id": "id", "Callcap-Revision": revision,
-               "Callcap-Gap-Count": str(len(manifest["gaps"]))}
+               "Callcap-Gap-Count": str(len(manifest["gaps"])),
+               "Callcap-End-Confirmed": json.dumps(manifest["is_end_confirmed"])}
     return [Answer("manifest", 200, manifest), Answer("dump", 200, build_pcapng(packets, comment), headers)]
+
+
+def build_revocation(is_manifest_confirmed=False, is_dump_confirmed=False):
+    answers = [build_revision(is_end_confirmed=is_manifest_confirmed)[0],
+               build_revision(is_end_confirmed=is_dump_confirmed)[1], UNSEALED]
+    return [replace(answer, start=CALL.end + 50) for answer in answers]
 
 
 def build_view(operation, body):
@@ -159,6 +167,10 @@ CASES = [
     (None, SEALED_WITH_GAP, {"faults": [RELAY_FAILURE]}),
     (None, [SHED], {"faults": [OVERLOAD]}),
     (None, [*SEALED, build_not_found(build_gaps("proxy1"))], {"faults": [PROXY_FAILURE]}),
+    (None, build_revocation() + SEALED, {}),
+    ("state_regression", build_revocation(is_manifest_confirmed=True) + SEALED, {}),
+    ("state_regression", build_revocation(is_dump_confirmed=True) + SEALED, {}),
+    ("dump_shrank", build_revocation() + SEALED_WITH_GAP, {"faults": [RELAY_FAILURE]}),
     ("unverified_call", [UNSEALED], {}),
     ("unverified_call", SEALED[:1], {}),
     ("late_seal", [replace(UNSEALED, start=CALL.end + 60.5), *SEALED], {}),

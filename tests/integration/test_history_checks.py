@@ -1,12 +1,13 @@
-"""Shows by falsified answers that the live fault tests' check of an early seal can fail."""
+"""Shows by falsified answers that the live fault tests' checks of early and revoked seals can fail."""
 
+import struct
 from pathlib import Path
 
 import pytest
 
 from tools.harness.cluster import JsonObject
 from tools.harness.faults.history import Call, Exchange
-from tools.harness.faults.promises import Fault, HistoryChecker
+from tools.harness.faults.promises import ENHANCED_PACKET_BLOCK, Fault, HistoryChecker
 
 CALL = Call(0, "call", start=100, end=200, nodes=("proxy1", "relay1"))
 GAPS = [{"node": "relay1", "reason": "node_down"}]
@@ -25,3 +26,26 @@ def test_early_seal_needs_a_fault_a_gap_and_an_unknown_end(
     exchange = Exchange(CALL, "index1", 180, 181, "sealed", answer)
 
     assert [violation.kind for violation in checker.find_violations([], [exchange])] == expected_kinds
+
+
+@pytest.mark.parametrize("is_revocable, state, packet_count, expected_kinds", [
+    (True, "not_yet_sealed", 2, []),
+    (True, "not_yet_sealed", 1, ["shrunk_dump"]),
+    (True, "not_captured", 2, ["state_regression", "state_regression"]),
+    (False, "not_yet_sealed", 2, ["state_regression"]),
+])
+def test_only_an_unconfirmed_seal_is_revoked_and_without_a_loss_of_packets(
+    tmp_path: Path, is_revocable: bool, state: str, packet_count: int, expected_kinds: list[str]
+) -> None:
+    for revision, count in ("a", 2), ("b", packet_count):
+        (tmp_path / revision).write_bytes(count * struct.pack("<II12xI12x", ENHANCED_PACKET_BLOCK, 36, 4))
+    checker = HistoryChecker([Fault("partition", "relay1", 110, 190, False)], 0,
+                             lambda exchange: tmp_path / exchange.revision)
+    exchanges = [
+        Exchange(CALL, "index1", 180, 181, "sealed", revision="a", dump_digest="a",
+                 is_revocable=is_revocable),
+        Exchange(CALL, "index1", 195, 196, state, {"message": "not yet sealed"}),
+        Exchange(CALL, "index1", 250, 251, "sealed", revision="b", dump_digest="b"),
+    ]
+
+    assert [violation.kind for violation in checker.find_violations([], exchanges)] == expected_kinds

@@ -147,7 +147,7 @@ Timestamp CallHistory::get_seal_deadline() const {
 }
 
 Task<> CallHistory::delete_call(SimulatedClient client) {
-  if (!sealed_manifest_ || deletion_ == Progress::kConfirmed || may_have_expired()) co_return;
+  if (!is_sealed() || deletion_ == Progress::kConfirmed || may_have_expired()) co_return;
   spdlog::info("simulation: deleting call {} on {}", index_, client.get_node());
   deletion_ = Progress::kRequested;
   const StatusOr<DeletionRemainder> remainder = co_await client.delete_call(*sealed_manifest_);
@@ -169,7 +169,7 @@ Task<Status> CallHistory::delete_remaining_part(Request request, pb::Manifest ma
 }
 
 Task<> CallHistory::keep_call(SimulatedClient client) {
-  if (!sealed_manifest_ || keeping_ == Progress::kConfirmed || may_have_expired()) co_return;
+  if (!is_sealed() || keeping_ == Progress::kConfirmed || may_have_expired()) co_return;
   spdlog::info("simulation: keeping call {} on {}", index_, client.get_node());
   keeping_ = Progress::kRequested;
   if ((co_await client.keep_call(*sealed_manifest_)).ok()) keeping_ = Progress::kConfirmed;
@@ -310,7 +310,10 @@ Status CallHistory::check_not_found(const Request& request, const std::string& a
 }
 
 Status CallHistory::check_unsealed_answer(const Request& request, const pb::Manifest& manifest) {
-  if (sealed_manifest_) return make_violation("no_longer_sealed", get_state_name(manifest.state()));
+  if (sealed_manifest_) {
+    RETURN_IF_ERROR(check_revocation(*sealed_manifest_, was_confirmed_, manifest));
+    if (!std::exchange(is_revoked_, true)) report_.count_path("revoked seal");
+  }
   if (manifest.state() == pb::Manifest::NOT_CAPTURED) {
     is_shed_ = true;
     if (faults_.may_shed(manifest.shed().node(), range_)) return absl::OkStatus();
@@ -335,6 +338,8 @@ Task<Status> CallHistory::check_sealed_answer(Request request, pb::Manifest mani
     packet_hashes_.clear();
   }
   const std::optional<pb::Manifest> previous = std::exchange(sealed_manifest_, manifest);
+  is_revoked_ = false;
+  was_confirmed_ |= manifest.is_end_confirmed();
   const Timestamp now = system_.get_time();
   CO_RETURN_IF_ERROR(check_seal(
       manifest, {.call_range = range_,

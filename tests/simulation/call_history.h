@@ -34,7 +34,7 @@ class CallHistory {
   // The time by which the call must be sealed, given the faults so far.
   Timestamp get_seal_deadline() const;
   bool have_all_nodes_failed(Timestamp time) const;
-  bool is_sealed() const { return sealed_manifest_.has_value(); }
+  bool is_sealed() const { return sealed_manifest_ && !is_revoked_; }
   Timestamp get_reported_end() const { return sealed_manifest_ ? sealed_manifest_->end() : 0; }
   bool is_shed() const { return is_shed_; }
   // True if the last answer was "not yet sealed".
@@ -84,7 +84,9 @@ class CallHistory {
   std::map<std::string, bool>
       is_other_call_by_revision_;  // For the manifests that identify_owners has fetched.
 
-  std::optional<pb::Manifest> sealed_manifest_;
+  std::optional<pb::Manifest> sealed_manifest_;  // The last one, also after its revocation.
+  bool is_revoked_ = false;
+  bool was_confirmed_ = false;
   std::map<std::string, uint64_t> dump_hashes_;  // By revision.
   std::vector<uint64_t> packet_hashes_;          // Of the last dump, sorted.
   Progress deletion_ = Progress::kNone;

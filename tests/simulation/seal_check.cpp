@@ -2,14 +2,15 @@
 
 #include <fmt/format.h>
 
+#include "manifest/manifest_json.h"
 #include "simulation/run_report.h"
 
 namespace callcap {
 
 Status check_seal(const pb::Manifest& manifest, const SealContext& context) {
   // A call that no node can observe any longer is sealed without a claim about its end.
-  const bool has_unknown_end =
-      context.has_fault && manifest.end_reason() == "capture_lost" && !manifest.gaps().empty();
+  const bool has_unknown_end = context.has_fault && manifest.end_reason() == "capture_lost" &&
+                               !manifest.gaps().empty() && !manifest.is_end_confirmed();
   if (context.answer_time < context.call_range.end && !has_unknown_end)
     return make_violation("early_seal", manifest.end_reason());
   // A leg that a fault kept apart can have been sealed first.
@@ -23,6 +24,14 @@ Status check_seal(const pb::Manifest& manifest, const SealContext& context) {
       "wrong_seal_time",
       fmt::format("sealed_at is {}, expected from {} to {}", format_time(manifest.sealed_at()),
                   format_time(earliest_time), format_time(context.answer_time)));
+}
+
+Status check_revocation(const pb::Manifest& sealed, bool was_confirmed, const pb::Manifest& manifest) {
+  if (was_confirmed || sealed.is_end_confirmed() || manifest.state() != pb::Manifest::NOT_YET_SEALED)
+    return make_violation("no_longer_sealed", get_state_name(manifest.state()));
+  if (manifest.packet_count() >= sealed.packet_count()) return absl::OkStatus();
+  return make_violation("shrunk_dump", fmt::format("from {} to {} packets at the revocation of its seal",
+                                                   sealed.packet_count(), manifest.packet_count()));
 }
 
 }  // namespace callcap

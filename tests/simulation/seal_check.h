@@ -18,4 +18,8 @@ struct SealContext {
 // Returns an `early_seal` or `wrong_seal_time` violation of a sealed `manifest`.
 Status check_seal(const pb::Manifest& manifest, const SealContext& context);
 
+// `sealed` is the last sealed manifest that the client saw before the unsealed `manifest`. Returns a
+// `no_longer_sealed` or `shrunk_dump` violation. `was_confirmed`: any earlier one had a confirmed end.
+Status check_revocation(const pb::Manifest& sealed, bool was_confirmed, const pb::Manifest& manifest);
+
 }  // namespace callcap

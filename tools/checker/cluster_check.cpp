@@ -75,9 +75,8 @@ struct Lookup {
   bool is_sealed = false;
 };
 
-// Polls until the call that starts at `start` has a final state or `deadline` has passed. Both are Unix
-// times.
-Lookup wait_for_seal(ApiClient& client, const std::string& call_id, Microseconds start,
+// Polls until the call from `start` to `end` has a final state or `deadline` has passed. All are Unix times.
+Lookup wait_for_seal(ApiClient& client, const std::string& call_id, Microseconds start, Microseconds end,
                      Microseconds deadline) {
   constexpr Microseconds kMaxStartError = kSecond;
   for (;; std::this_thread::sleep_for(std::chrono::microseconds(kSealPollInterval))) {
@@ -95,7 +94,8 @@ Lookup wait_for_seal(ApiClient& client, const std::string& call_id, Microseconds
     // Until this call has started, its Call-ID can name an earlier call.
     const bool is_final =
         lookup.is_sealed ? answer.start > start - kMaxStartError : answer.state == "not_captured";
-    if (is_final || is_overdue) return lookup;
+    const bool may_be_revoked = !answer.is_end_confirmed && answer.sealed_at < end;
+    if ((is_final && !may_be_revoked) || is_overdue) return lookup;
   }
 }
 
@@ -106,6 +106,7 @@ CheckReport fetch_and_check(const TrafficModel& model, CallIndex index, ApiClien
   const std::string& call_id = plan.call_ids[options.outages.empty() ? index % plan.call_ids.size() : 0];
   const Microseconds scenario_start = model.get_scenario().start_unix_time;
   const Lookup lookup = wait_for_seal(client, call_id, scenario_start + model.get_calls()[index].start,
+                                      scenario_start + plan.end,
                                       scenario_start + plan.end + kMaxSealDelay + options.max_lateness);
   if (!lookup.is_sealed) return check_call(model, index, lookup.answer_json, "", options);
 

@@ -44,8 +44,31 @@ TEST_F(SealCheckTest, EarlySealNeedsAFaultAGapAndAnUnknownEnd) {
   context_.has_fault = false;
   EXPECT_EQ(find_violation_kind(), "early_seal");
   context_.has_fault = true;
+  manifest_.set_is_end_confirmed(true);
+  EXPECT_EQ(find_violation_kind(), "early_seal");
+  manifest_.set_is_end_confirmed(false);
   manifest_.clear_gaps();
   EXPECT_EQ(find_violation_kind(), "early_seal");
+}
+
+TEST_F(SealCheckTest, OnlyAnUnconfirmedSealIsRevokedAndWithoutALossOfPackets) {
+  manifest_.set_packet_count(10);
+  pb::Manifest unsealed;
+  unsealed.set_packet_count(10);
+  const auto find_kind = [&](bool was_confirmed) {
+    const std::string message = get_message(check_revocation(manifest_, was_confirmed, unsealed));
+    return message.substr(0, message.find(':'));
+  };
+  EXPECT_EQ(find_kind(false), "");
+  EXPECT_EQ(find_kind(true), "no_longer_sealed");
+  unsealed.set_packet_count(9);
+  EXPECT_EQ(find_kind(false), "shrunk_dump");
+  unsealed.set_packet_count(10);
+  unsealed.set_state(pb::Manifest::NOT_CAPTURED);
+  EXPECT_EQ(find_kind(false), "no_longer_sealed");
+  unsealed.set_state(pb::Manifest::NOT_YET_SEALED);
+  manifest_.set_is_end_confirmed(true);
+  EXPECT_EQ(find_kind(false), "no_longer_sealed");
 }
 
 }  // namespace

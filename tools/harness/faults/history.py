@@ -45,6 +45,7 @@ class Exchange:
     answer: JsonObject = field(default_factory=dict)
     revision: str = ""
     dump_digest: str = ""
+    is_revocable: bool = False
 
 
 @dataclass(frozen=True)
@@ -127,6 +128,7 @@ class History:
         else:
             if path_suffix and response.status == 200:
                 exchange.state, exchange.revision = "sealed", response.headers["Callcap-Revision"]
+                exchange.is_revocable = response.headers.get("Callcap-End-Confirmed") == "false"
                 exchange.dump_digest = hashlib.sha256(response.body).hexdigest()
                 with contextlib.suppress(FileExistsError), self.get_dump_file(exchange).open("xb") as file:
                     file.write(response.body)
@@ -134,6 +136,7 @@ class History:
                 exchange.answer = json.loads(response.body)
                 exchange.state = exchange.answer["state"]
                 exchange.revision = exchange.answer.get("revision", "")
+                exchange.is_revocable = exchange.answer.get("is_end_confirmed") is False
                 for unchecked_key in ("streams", "media_path", "events", "legs"):
                     exchange.answer.pop(unchecked_key, None)
         exchange.end = time.time()

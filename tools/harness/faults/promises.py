@@ -123,6 +123,8 @@ class HistoryChecker:
             return "changed_dump" if first.dump_digest != second.dump_digest else None
         if first.end >= second.start or first.state == "not_found":
             return None
+        if (first.state, second.state) == ("sealed", "not_yet_sealed") and first.is_revocable:
+            return None
         if second.state == "not_found" or first.state not in ("not_yet_sealed", second.state):
             return "state_regression"
         if are_dumps and count_frames(self.get_dump_file(first)) - count_frames(self.get_dump_file(second)):
