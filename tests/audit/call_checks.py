@@ -61,12 +61,18 @@ class CallCheck:
                   410: self._check_shed}
         previous_status = 404
         has_final_seal = False
+        call = self._call
+        has_failure = self._evidence.has_failure(
+            call.get_nodes(), call.start - RECOVERY_SECONDS, call.end + SEAL_DEADLINE)
         for answer in self._lookups:
             if answer.status not in STATES:
                 self._reject_answer("invalid_answer", answer)
                 continue
-            has_final_seal |= answer.status == 200 and not self._is_seal_revocable(answer)
-            is_revocation = (previous_status, answer.status) == (200, 409) and not has_final_seal
+            is_revocable = answer.status == 200 and self._is_seal_revocable(answer)
+            if is_revocable and not has_failure and "rejected" not in call.features:
+                self._reject_answer("unconfirmed_end", answer)
+            has_final_seal |= answer.status == 200 and not is_revocable
+            is_revocation = (previous_status, answer.status) == (200, 409) and has_failure and not has_final_seal
             if (answer.status != previous_status and not is_revocation
                     and (previous_status in (200, 410) or answer.status == 404)):
                 self._reject_answer("state_regression", answer, f"after {previous_status}")

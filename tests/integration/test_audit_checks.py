@@ -83,8 +83,9 @@ def build_revision(packets=PACKETS, comment=b"relay1 gw1 node_down ambiguous she
 
 
 def build_revocation(is_manifest_confirmed=False, is_dump_confirmed=False):
-    answers = [build_revision(is_end_confirmed=is_manifest_confirmed)[0],
-               build_revision(is_end_confirmed=is_dump_confirmed)[1], UNSEALED]
+    fields = {"revision": "c", "end_reason": "capture_lost", "gaps": build_gaps()}
+    answers = [build_revision(is_end_confirmed=is_manifest_confirmed, **fields)[0],
+               build_revision(is_end_confirmed=is_dump_confirmed, **fields)[1], UNSEALED]
     return [replace(answer, start=CALL.end + 50) for answer in answers]
 
 
@@ -167,9 +168,10 @@ CASES = [
     (None, SEALED_WITH_GAP, {"faults": [RELAY_FAILURE]}),
     (None, [SHED], {"faults": [OVERLOAD]}),
     (None, [*SEALED, build_not_found(build_gaps("proxy1"))], {"faults": [PROXY_FAILURE]}),
-    (None, build_revocation() + SEALED, {}),
-    ("state_regression", build_revocation(is_manifest_confirmed=True) + SEALED, {}),
-    ("state_regression", build_revocation(is_dump_confirmed=True) + SEALED, {}),
+    (None, build_revocation() + SEALED, {"faults": [RELAY_FAILURE]}),
+    ("unconfirmed_end", build_revision(is_end_confirmed=False), {}),
+    ("state_regression", build_revocation(is_manifest_confirmed=True) + SEALED, {"faults": [RELAY_FAILURE]}),
+    ("state_regression", build_revocation(is_dump_confirmed=True) + SEALED, {"faults": [RELAY_FAILURE]}),
     ("dump_shrank", build_revocation() + SEALED_WITH_GAP, {"faults": [RELAY_FAILURE]}),
     ("unverified_call", [UNSEALED], {}),
     ("unverified_call", SEALED[:1], {}),

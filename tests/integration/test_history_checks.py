@@ -23,7 +23,7 @@ def test_early_seal_needs_a_fault_a_gap_and_an_unknown_end(
     failed_node: str, answer: JsonObject, expected_kinds: list[str]
 ) -> None:
     checker = HistoryChecker([Fault("destroyed", failed_node, 110, 190, True)], 0, lambda _: Path())
-    exchange = Exchange(CALL, "index1", 180, 181, "sealed", answer)
+    exchange = Exchange(CALL, "index1", 180, 181, "sealed", answer, is_revocable=True)
 
     assert [violation.kind for violation in checker.find_violations([], [exchange])] == expected_kinds
 
@@ -42,10 +42,26 @@ def test_only_an_unconfirmed_seal_is_revoked_and_without_a_loss_of_packets(
     checker = HistoryChecker([Fault("partition", "relay1", 110, 190, False)], 0,
                              lambda exchange: tmp_path / exchange.revision)
     exchanges = [
-        Exchange(CALL, "index1", 180, 181, "sealed", revision="a", dump_digest="a",
+        Exchange(CALL, "index1", 201, 202, "sealed", revision="a", dump_digest="a",
                  is_revocable=is_revocable),
-        Exchange(CALL, "index1", 195, 196, state, {"message": "not yet sealed"}),
+        Exchange(CALL, "index1", 205, 206, state, {"message": "not yet sealed"}),
         Exchange(CALL, "index1", 250, 251, "sealed", revision="b", dump_digest="b"),
     ]
 
     assert [violation.kind for violation in checker.find_violations([], exchanges)] == expected_kinds
+
+
+def test_early_seal_must_be_unconfirmed() -> None:
+    checker = HistoryChecker([Fault("destroyed", "relay1", 110, 190, True)], 0, lambda _: Path())
+    exchange = Exchange(CALL, "index1", 180, 181, "sealed", {"end_reason": "capture_lost", "gaps": GAPS})
+
+    assert [violation.kind for violation in checker.find_violations([], [exchange])] == ["early_seal"]
+
+
+def test_call_with_a_bye_and_no_fault_is_confirmed_and_not_revoked() -> None:
+    checker = HistoryChecker([], 0, lambda _: Path())
+    exchanges = [Exchange(CALL, "index1", 245, 246, "sealed", {"end_reason": "bye"}, is_revocable=True),
+                 Exchange(CALL, "index1", 250, 251, "not_yet_sealed", {"message": "not yet sealed"})]
+
+    kinds = [violation.kind for violation in checker.find_violations([], exchanges)]
+    assert kinds == ["unconfirmed_end", "state_regression"]

@@ -76,9 +76,16 @@ class CallChecker {
     check_losses(answer.gaps, answer.possible_gaps);
     for (const ReportedGap& gap : answer.gaps) check_gap(gap);
     check_legs(answer.call_ids);
+    if (!answer.is_end_confirmed && has_bye() && !has_call_outage())
+      add_violation(Violation::kInvalidAnswer, "is_end_confirmed is false for a call with a BYE and no outage");
     check_seal_delay(answer.sealed_at - start_time_ - plan_.end);
     for (std::string_view kind : kLabelledFindingKinds) score_findings(kind, answer);
     report_.exact_call_count = report_.violations.empty() && report_.missing_observation_count == 0;
+  }
+
+  bool is_excused_early_seal(const ReportedCall& answer) const {
+    return answer.sealed_at < start_time_ + plan_.end &&
+           answer.end_reason == "capture_lost" && !answer.gaps.empty() && has_call_outage();
   }
 
   bool has_capturable_invite() const {
@@ -155,6 +162,20 @@ class CallChecker {
       has_blamed_outage |= can_blame_node(gap, outage.node);
     }
     return has_call_outage && has_blamed_outage;
+  }
+
+  bool has_call_outage() const {
+    return std::ranges::any_of(options_.outages, [&](const NodeWindow& outage) {
+      return outage.start <= start_time_ + plan_.end + kMaxSealDelay &&
+             outage.end >= start_time_ + model_.get_calls()[index_].start &&
+             is_call_machine(model_, index_, outage.node);
+    });
+  }
+
+  bool has_bye() const {
+    return !lacks_bye() && std::ranges::any_of(plan_.packets, [](const PlannedPacket& packet) {
+      return packet.frame.find("BYE sip:") != std::string::npos;
+    });
   }
 
   bool lacks_bye() const { return model_.get_calls()[index_].has_feature(Feature::kMissingBye); }
@@ -571,6 +592,11 @@ bool is_call_machine(const TrafficModel& model, CallIndex index, std::string_vie
 
 bool has_capturable_invite(const TrafficModel& model, CallIndex index, const CheckOptions& options) {
   return CallChecker(model, index, options).has_capturable_invite();
+}
+
+bool is_excused_early_seal(const TrafficModel& model, CallIndex index, const ReportedCall& answer,
+                           const CheckOptions& options) {
+  return !answer.is_end_confirmed && CallChecker(model, index, options).is_excused_early_seal(answer);
 }
 
 bool lists_hiding_outage(const TrafficModel& model, CallIndex index, const ReportedCall& answer,

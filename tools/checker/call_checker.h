@@ -51,4 +51,9 @@ CheckReport check_call(const TrafficModel& model, CallIndex index, std::string_v
 CheckReport report_failed_call(const TrafficModel& model, CallIndex index, Violation violation,
                                std::string_view detail);
 
+// True if an outage of one of the call's machines explains that `answer` was sealed, with an unconfirmed end,
+// before the call ended. A later seal replaces it.
+bool is_excused_early_seal(const TrafficModel& model, CallIndex index, const ReportedCall& answer,
+                           const CheckOptions& options);
+
 }  // namespace callcap::traffic

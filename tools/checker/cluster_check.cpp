@@ -75,9 +75,10 @@ struct Lookup {
   bool is_sealed = false;
 };
 
-// Polls until the call from `start` to `end` has a final state or `deadline` has passed. All are Unix times.
-Lookup wait_for_seal(ApiClient& client, const std::string& call_id, Microseconds start, Microseconds end,
-                     Microseconds deadline) {
+// Polls until the call that starts at `start` has a final state or `deadline` has passed. Both are Unix
+// times.
+Lookup wait_for_seal(ApiClient& client, const std::string& call_id, Microseconds start,
+                     Microseconds deadline, const std::function<bool(const ReportedCall&)>& awaits_revocation) {
   constexpr Microseconds kMaxStartError = kSecond;
   for (;; std::this_thread::sleep_for(std::chrono::microseconds(kSealPollInterval))) {
     const bool is_overdue = get_unix_time() > deadline;
@@ -94,8 +95,7 @@ Lookup wait_for_seal(ApiClient& client, const std::string& call_id, Microseconds
     // Until this call has started, its Call-ID can name an earlier call.
     const bool is_final =
         lookup.is_sealed ? answer.start > start - kMaxStartError : answer.state == "not_captured";
-    const bool may_be_revoked = !answer.is_end_confirmed && answer.sealed_at < end;
-    if ((is_final && !may_be_revoked) || is_overdue) return lookup;
+    if ((is_final && !awaits_revocation(answer)) || is_overdue) return lookup;
   }
 }
 
@@ -105,9 +105,11 @@ CheckReport fetch_and_check(const TrafficModel& model, CallIndex index, ApiClien
   // An outage can hide the link between legs, so that only the first Call-ID names the expected dump.
   const std::string& call_id = plan.call_ids[options.outages.empty() ? index % plan.call_ids.size() : 0];
   const Microseconds scenario_start = model.get_scenario().start_unix_time;
+  const auto awaits_revocation = [&](const ReportedCall& answer) {
+    return is_excused_early_seal(model, index, answer, options);
+  };
   const Lookup lookup = wait_for_seal(client, call_id, scenario_start + model.get_calls()[index].start,
-                                      scenario_start + plan.end,
-                                      scenario_start + plan.end + kMaxSealDelay + options.max_lateness);
+                                      scenario_start + plan.end + kMaxSealDelay + options.max_lateness, awaits_revocation);
   if (!lookup.is_sealed) return check_call(model, index, lookup.answer_json, "", options);
 
   const auto fetch_start = std::chrono::steady_clock::now();

@@ -37,6 +37,7 @@ void parse_manifest(const json& manifest, ReportedCall& call) {
   call.call_ids = manifest.at("call_ids");
   call.start = parse_time(manifest, "start");
   call.sealed_at = parse_time(manifest, "sealed_at");
+  call.end_reason = manifest.value("end_reason", "");
   call.is_end_confirmed = manifest.value("is_end_confirmed", true);
   call.packet_count = manifest.at("packet_count");
   call.gaps = parse_gaps(manifest.at("gaps"));

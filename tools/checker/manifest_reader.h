@@ -29,6 +29,7 @@ struct ReportedCall {
   Microseconds start = 0;
   Microseconds end = 0;  // Set only with `possible_gaps`.
   Microseconds sealed_at = 0;
+  std::string end_reason;
   bool is_end_confirmed = true;  // Releases up to 0.4.0 lack the field, and revoke no seal.
   uint64_t packet_count = 0;
   std::vector<ReportedGap> gaps;  // In state not_found, the outages.

@@ -432,6 +432,29 @@ TEST_F(CallCheckerTest, FindsLateSeal) {
   expect_only_violation(kLateSeal);
 }
 
+TEST_F(CallCheckerTest, FindsUnconfirmedEndOfACallWithAByeAndNoOutage) {
+  manifest_["is_end_confirmed"] = false;
+  expect_only_violation(kInvalidAnswer);
+}
+
+TEST_F(CallCheckerTest, EarlySealNeedsAnOutageAGapAndAnUnconfirmedUnknownEnd) {
+  const std::string node = model_.get_topology().get_nodes()[*model_.list_call_nodes(0).begin()].name;
+  const NodeWindow outage{node, to_unix_time(0), to_unix_time(plan_.end)};
+  const ReportedCall early{.sealed_at = to_unix_time(plan_.end - 1),
+                           .end_reason = "capture_lost",
+                           .is_end_confirmed = false,
+                           .gaps = {{outage}}};
+  EXPECT_TRUE(is_excused_early_seal(model_, 0, early, {.outages = {outage}}));
+  EXPECT_FALSE(is_excused_early_seal(model_, 0, early, {.outages = {{"other", outage.start, outage.end}}}));
+  std::vector<ReportedCall> falsified(4, early);
+  falsified[0].sealed_at = to_unix_time(plan_.end);
+  falsified[1].end_reason = "media_timeout";
+  falsified[2].is_end_confirmed = true;
+  falsified[3].gaps.clear();
+  for (const ReportedCall& answer : falsified)
+    EXPECT_FALSE(is_excused_early_seal(model_, 0, answer, {.outages = {outage}}));
+}
+
 TEST_F(CallCheckerTest, ClassifiesOtherStates) {
   const std::map<std::string, Violation> expected = {{"not_captured", kShedCall},
                                                      {"not_found", kMissingCall},

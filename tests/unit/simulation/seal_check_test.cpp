@@ -56,11 +56,15 @@ TEST_F(SealCheckTest, OnlyAnUnconfirmedSealIsRevokedAndWithoutALossOfPackets) {
   pb::Manifest unsealed;
   unsealed.set_packet_count(10);
   const auto find_kind = [&](bool was_confirmed) {
-    const std::string message = get_message(check_revocation(manifest_, was_confirmed, unsealed));
+    context_.was_confirmed = was_confirmed;
+    const std::string message = get_message(check_revocation(manifest_, unsealed, context_));
     return message.substr(0, message.find(':'));
   };
   EXPECT_EQ(find_kind(false), "");
   EXPECT_EQ(find_kind(true), "no_longer_sealed");
+  context_.has_fault = false;
+  EXPECT_EQ(find_kind(false), "no_longer_sealed");
+  context_.has_fault = true;
   unsealed.set_packet_count(9);
   EXPECT_EQ(find_kind(false), "shrunk_dump");
   unsealed.set_packet_count(10);

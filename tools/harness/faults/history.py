@@ -136,7 +136,8 @@ class History:
                 exchange.answer = json.loads(response.body)
                 exchange.state = exchange.answer["state"]
                 exchange.revision = exchange.answer.get("revision", "")
-                exchange.is_revocable = exchange.answer.get("is_end_confirmed") is False
+                exchange.is_revocable = (exchange.state == "sealed"
+                                         and exchange.answer.get("is_end_confirmed") is False)
                 for unchecked_key in ("streams", "media_path", "events", "legs"):
                     exchange.answer.pop(unchecked_key, None)
         exchange.end = time.time()

@@ -107,7 +107,9 @@ class HistoryChecker:
             # A download has no manifest.
             answer = exchange.answer
             has_unknown_end = not answer or (answer["end_reason"] == "capture_lost" and answer["gaps"])
-            return None if is_affected and has_unknown_end else "early_seal"
+            return None if is_affected and has_unknown_end and exchange.is_revocable else "early_seal"
+        if exchange.is_revocable and exchange.answer.get("end_reason") == "bye" and not is_affected:
+            return "unconfirmed_end"
         return "invalid_answer" if exchange.state == "multiple_matches" else None
 
     def _may_hide_call(self, outage: JsonObject, call: Call) -> bool:
@@ -124,7 +126,7 @@ class HistoryChecker:
         if first.end >= second.start or first.state == "not_found":
             return None
         if (first.state, second.state) == ("sealed", "not_yet_sealed") and first.is_revocable:
-            return None
+            return None if self._is_affected(first.call) else "state_regression"
         if second.state == "not_found" or first.state not in ("not_yet_sealed", second.state):
             return "state_regression"
         if are_dumps and count_frames(self.get_dump_file(first)) - count_frames(self.get_dump_file(second)):
