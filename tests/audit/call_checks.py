@@ -72,7 +72,8 @@ class CallCheck:
             if is_revocable and not has_failure and "rejected" not in call.features:
                 self._reject_answer("unconfirmed_end", answer)
             has_final_seal |= answer.status == 200 and not is_revocable
-            is_revocation = (previous_status, answer.status) == (200, 409) and has_failure and not has_final_seal
+            is_revocation = ((previous_status, answer.status) == (200, 409)
+                             and has_failure and not has_final_seal)
             if (answer.status != previous_status and not is_revocation
                     and (previous_status in (200, 410) or answer.status == 404)):
                 self._reject_answer("state_regression", answer, f"after {previous_status}")

@@ -311,7 +311,10 @@ Status CallHistory::check_not_found(const Request& request, const std::string& a
 
 Status CallHistory::check_unsealed_answer(const Request& request, const pb::Manifest& manifest) {
   if (sealed_manifest_) {
-    RETURN_IF_ERROR(check_revocation(*sealed_manifest_, manifest, {.call_range = range_, .has_fault = is_affected(faults_.get_fault_windows()), .was_confirmed = was_confirmed_}));
+    RETURN_IF_ERROR(check_revocation(*sealed_manifest_, manifest,
+                                     {.call_range = range_,
+                                      .has_fault = is_affected(faults_.get_fault_windows()),
+                                      .was_confirmed = was_confirmed_}));
     if (!std::exchange(is_revoked_, true)) report_.count_path("revoked seal");
   }
   if (manifest.state() == pb::Manifest::NOT_CAPTURED) {

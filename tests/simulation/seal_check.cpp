@@ -26,9 +26,11 @@ Status check_seal(const pb::Manifest& manifest, const SealContext& context) {
                   format_time(earliest_time), format_time(context.answer_time)));
 }
 
-Status check_revocation(const pb::Manifest& sealed, const pb::Manifest& manifest, const SealContext& context) {
+Status check_revocation(const pb::Manifest& sealed, const pb::Manifest& manifest,
+                        const SealContext& context) {
   const bool has_cause = context.has_fault || context.call_range.end > sealed.sealed_at();
-  if (context.was_confirmed || sealed.is_end_confirmed() || !has_cause || manifest.state() != pb::Manifest::NOT_YET_SEALED)
+  if (context.was_confirmed || sealed.is_end_confirmed() || !has_cause ||
+      manifest.state() != pb::Manifest::NOT_YET_SEALED)
     return make_violation("no_longer_sealed", get_state_name(manifest.state()));
   if (manifest.packet_count() >= sealed.packet_count()) return absl::OkStatus();
   return make_violation("shrunk_dump", fmt::format("from {} to {} packets at the revocation of its seal",

@@ -12,15 +12,15 @@ struct SealContext {
   Timestamp last_pending_time = 0;  // The start of the last lookup that answered "not yet sealed", or 0.
   Timestamp answer_time = 0;
   Duration clock_tolerance = 0;
-  bool has_fault = false;  // On one of the call's nodes.
+  bool has_fault = false;      // On one of the call's nodes.
   bool was_confirmed = false;  // An earlier answer had a confirmed end.
 };
 
 // Returns an `early_seal` or `wrong_seal_time` violation of a sealed `manifest`.
 Status check_seal(const pb::Manifest& manifest, const SealContext& context);
 
-// Returns a `no_longer_sealed` or `shrunk_dump` violation. `sealed` is the last sealed manifest that the client
-// saw before the unsealed `manifest`.
+// Returns a `no_longer_sealed` or `shrunk_dump` violation. `sealed` is the last sealed manifest that the
+// client saw before the unsealed `manifest`.
 Status check_revocation(const pb::Manifest& sealed, const pb::Manifest& manifest, const SealContext& context);
 
 }  // namespace callcap

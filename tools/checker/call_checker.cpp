@@ -77,15 +77,16 @@ class CallChecker {
     for (const ReportedGap& gap : answer.gaps) check_gap(gap);
     check_legs(answer.call_ids);
     if (!answer.is_end_confirmed && has_bye() && !has_call_outage())
-      add_violation(Violation::kInvalidAnswer, "is_end_confirmed is false for a call with a BYE and no outage");
+      add_violation(Violation::kInvalidAnswer,
+                    "is_end_confirmed is false for a call with a BYE and no outage");
     check_seal_delay(answer.sealed_at - start_time_ - plan_.end);
     for (std::string_view kind : kLabelledFindingKinds) score_findings(kind, answer);
     report_.exact_call_count = report_.violations.empty() && report_.missing_observation_count == 0;
   }
 
   bool is_excused_early_seal(const ReportedCall& answer) const {
-    return answer.sealed_at < start_time_ + plan_.end &&
-           answer.end_reason == "capture_lost" && !answer.gaps.empty() && has_call_outage();
+    return answer.sealed_at < start_time_ + plan_.end && answer.end_reason == "capture_lost" &&
+           !answer.gaps.empty() && has_call_outage();
   }
 
   bool has_capturable_invite() const {

@@ -77,8 +77,8 @@ struct Lookup {
 
 // Polls until the call that starts at `start` has a final state or `deadline` has passed. Both are Unix
 // times.
-Lookup wait_for_seal(ApiClient& client, const std::string& call_id, Microseconds start,
-                     Microseconds deadline, const std::function<bool(const ReportedCall&)>& awaits_revocation) {
+Lookup wait_for_seal(ApiClient& client, const std::string& call_id, Microseconds start, Microseconds deadline,
+                     const std::function<bool(const ReportedCall&)>& awaits_revocation) {
   constexpr Microseconds kMaxStartError = kSecond;
   for (;; std::this_thread::sleep_for(std::chrono::microseconds(kSealPollInterval))) {
     const bool is_overdue = get_unix_time() > deadline;
@@ -108,8 +108,9 @@ CheckReport fetch_and_check(const TrafficModel& model, CallIndex index, ApiClien
   const auto awaits_revocation = [&](const ReportedCall& answer) {
     return is_excused_early_seal(model, index, answer, options);
   };
-  const Lookup lookup = wait_for_seal(client, call_id, scenario_start + model.get_calls()[index].start,
-                                      scenario_start + plan.end + kMaxSealDelay + options.max_lateness, awaits_revocation);
+  const Lookup lookup =
+      wait_for_seal(client, call_id, scenario_start + model.get_calls()[index].start,
+                    scenario_start + plan.end + kMaxSealDelay + options.max_lateness, awaits_revocation);
   if (!lookup.is_sealed) return check_call(model, index, lookup.answer_json, "", options);
 
   const auto fetch_start = std::chrono::steady_clock::now();
