@@ -26,7 +26,8 @@ a host name (it resolves to gw1, or to an outside host) and for a short address 
 `sip_role` looked like a sufficient record of what a node can have had, but a gateway that has only rejected calls has none, and it does not tell a relay from an idle
 node. `Coverage.traffic` does. It starts again with each process, so a lookup also reads 30 earlier days for the few nodes that have an outage and no SIP in the call's days.
 
-A node whose first call ever falls into its own outage is not listed. Its record equals that of an idle node, which would otherwise be in every manifest until it is decommissioned.
+At first a node without any call was not listed, so that an idle sniffer that stays down would not be in every manifest. That was wrong: an unused standby gateway has
+the same record, and a retry after 503 to it was then a silent loss, where 0.4.0 gave a gap. Only a record of media without any SIP now excludes a node.
 
 ## What stayed in `gaps`
 

@@ -19,9 +19,8 @@ Timestamp get_window_end(const pb::Manifest& manifest, Timestamp now) {
   return manifest.end() == 0 ? now : manifest.end() + kMaxRetryDelay;
 }
 
-// A node without any coverage may have had any traffic.
 pb::Coverage::Traffic find_traffic(const CoverageHistory& history) {
-  pb::Coverage::Traffic traffic = history.entries.empty() ? pb::Coverage::SIP : pb::Coverage::NO_CALL;
+  pb::Coverage::Traffic traffic = pb::Coverage::NO_CALL;
   for (const pb::Coverage& entry : history.entries) {
     // Release 0.4.0 wrote only `sip_role`.
     traffic =
@@ -37,8 +36,9 @@ struct NodeOutages {
   pb::Coverage::Traffic traffic;
   RangeSet ranges;
 
+  // A node that has had no call can be a standby gateway or proxy.
   RangeSet find_signaling_outages() const {
-    return traffic == pb::Coverage::SIP ? ranges - coverage.get_signaling_ranges() : RangeSet();
+    return traffic != pb::Coverage::MEDIA ? ranges - coverage.get_signaling_ranges() : RangeSet();
   }
 };
 
@@ -96,7 +96,6 @@ std::vector<pb::ManifestGap> find_hiding_outages(const Call& call, const CallEnd
   for (const NodeOutages& outages : all_outages) {
     const RangeSet signaling_outages = outages.find_signaling_outages();
     const RangeSet gap_ranges = get_gap_ranges(manifest, outages.node);
-    const bool has_had_calls = outages.traffic != pb::Coverage::NO_CALL;
     for (const TimeRange& outage : outages.ranges.get_ranges()) {
       const auto overlaps_outage = [&](const RangeSet& times) {
         return !times.get_intersection(outage).is_empty();
@@ -104,9 +103,9 @@ std::vector<pb::ManifestGap> find_hiding_outages(const Call& call, const CallEnd
       const char* part = nullptr;
       if (overlaps_outage(signaling_outages)) {
         part = "another attempt or hop of the call";
-      } else if (has_had_calls && overlaps_outage(hidden_leg_times)) {
+      } else if (overlaps_outage(hidden_leg_times)) {
         part = "the media of an attempt or hop that another outage hides";
-      } else if (overlaps_outage(unverified_times) || (has_had_calls && overlaps_outage(lost_packet_times))) {
+      } else if (overlaps_outage(unverified_times) || overlaps_outage(lost_packet_times)) {
         part = "an address of the call for a short time";
       }
       if (!part || gap_ranges.contains_range(outage)) continue;
@@ -153,8 +152,7 @@ std::set<std::string> list_undecided_nodes(const Call& call, const pb::Manifest&
   const std::set<std::string> call_nodes = call.get_nodes();
   std::set<std::string> nodes;
   for (const NodeOutages& outages : list_outages(call, manifest, coverage, now)) {
-    const bool has_sip = outages.traffic == pb::Coverage::SIP && !coverage.at(outages.node).entries.empty();
-    if (!has_sip && !call_nodes.contains(outages.node)) nodes.insert(outages.node);
+    if (outages.traffic != pb::Coverage::SIP && !call_nodes.contains(outages.node)) nodes.insert(outages.node);
   }
   return nodes;
 }

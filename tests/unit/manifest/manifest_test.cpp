@@ -564,6 +564,7 @@ TEST_F(ShortMoveTest, MessageInADialogThatNoNodeSentGivesGap) {
 }
 
 TEST_F(ShortMoveTest, MoveToANewOwnerIsAPossibleGapIfASecondFailureDestroysTheStreamRecord) {
+  set_traffic("other", pb::Coverage::MEDIA);
   EXPECT_THAT(describe_possible_gaps(), IsEmpty());
   records.pop_back();
   set_coverage("relay", {{-1000, 29}});
@@ -1680,11 +1681,14 @@ TEST_F(FailoverTest, PossibleGapsSpanTheRingingTimeoutAndTheTimeForARetry) {
   EXPECT_THAT(describe_possible_gaps(), IsEmpty());
 }
 
-TEST_F(FailoverTest, IdleNodeOrRelayCannotHaveReceivedARetry) {
-  for (const pb::Coverage::Traffic traffic : {pb::Coverage::NO_CALL, pb::Coverage::MEDIA}) {
-    set_traffic("other", traffic);
-    EXPECT_THAT(describe_possible_gaps(), IsEmpty());
-  }
+TEST_F(FailoverTest, UnusedStandbyGatewayMayHaveReceivedARetry) {
+  set_traffic("other", pb::Coverage::NO_CALL);
+  EXPECT_THAT(describe_possible_gaps(), ElementsAre("other node_down -5 20"));
+}
+
+TEST_F(FailoverTest, RelayCannotHaveReceivedARetry) {
+  set_traffic("other", pb::Coverage::MEDIA);
+  EXPECT_THAT(describe_possible_gaps(), IsEmpty());
   coverage["other"].entries.front().set_sip_role(pb::Coverage::ENDPOINT);
   EXPECT_THAT(describe_possible_gaps(), ElementsAre("other node_down -5 20")) << "coverage of release 0.4.0";
 }
@@ -1711,6 +1715,7 @@ TEST_F(ManifestTest, UnansweredQueryOfAnyNodeIsOnlyAPossibleGap) {
   add_answered_call(30);
   add_bye(30);
   set_coverage("idle", {{-1000, 10}, {20, 20000}});
+  set_traffic("idle", pb::Coverage::MEDIA);
   for (const char* node : {"other", "relay"}) {
     pb::Loss& loss = *coverage[node].entries.front().add_losses();
     *loss.mutable_range() = to_proto(TimeRange{get_time(15), get_time(55)});
