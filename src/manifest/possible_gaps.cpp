@@ -152,7 +152,8 @@ std::set<std::string> list_undecided_nodes(const Call& call, const pb::Manifest&
   const std::set<std::string> call_nodes = call.get_nodes();
   std::set<std::string> nodes;
   for (const NodeOutages& outages : list_outages(call, manifest, coverage, now)) {
-    if (outages.traffic != pb::Coverage::SIP && !call_nodes.contains(outages.node)) nodes.insert(outages.node);
+    if (outages.traffic != pb::Coverage::SIP && !call_nodes.contains(outages.node))
+      nodes.insert(outages.node);
   }
   return nodes;
 }
