@@ -3,6 +3,7 @@ import {renderCallPage} from './call_page.js';
 import {cancelAllRequests, cancelPageRequests} from './cancellation.js';
 import {createErrorNotice, createHtml, updateNode} from './dom.js';
 import {renderHealthPage} from './health_page.js';
+import {renderMaintenancePage} from './maintenance_page.js';
 import {renderSearchPage} from './search_page.js';
 import {renderSignInPage} from './sign_in_page.js';
 import {getToken, removeToken, shareToken} from './token.js';
@@ -28,7 +29,8 @@ async function renderRoute() {
     if ((page === 'calls' || page === 'provisional') && argument) {
       return await renderCallPage(decodeArgument(argument), page === 'provisional', showRoute);
     }
-    if (page === 'health') return await renderHealthPage();
+    if (page === 'health') return await renderHealthPage(argument === 'all');
+    if (page === 'maintenance') return await renderMaintenancePage();
     return await renderSearchPage(new URLSearchParams(argument), navigateTo);
   } catch (error) {
     const notice = createErrorNotice(error);

@@ -4,6 +4,8 @@ import {formatByteCount, formatCount, formatDuration, formatName, formatTime} fr
 import {createGapTable} from './tables.js';
 
 const MAX_OUTAGE_COUNT = 50;
+const MAX_NODE_COUNT = 50;
+const MAX_NOTICE_COUNT_PER_KIND = 5;
 
 /**
  * @param {string} title
@@ -40,28 +42,41 @@ function createTiles(status) {
   const sheddingCount = capture.shedding_nodes.length;
   const mediaRetention = storage.payload_retention_days < storage.retention_days ?
     `, RTP headers ${formatDays(storage.rtp_header_retention_days)}, payloads ${formatDays(storage.payload_retention_days)}` : '';
+  const objectStoreSize =
+    storage.object_store_bytes > 0 ? `, ${formatByteCount(storage.object_store_bytes)} in the object store` : '';
   return createHtml('div', {class: 'tiles'},
     createTile('Nodes', `${readyCount} of ${activeNodes.length}`, 'ready', readyCount < activeNodes.length),
     createTile('Shedding', sheddingCount ? `${sheddingCount} of ${activeNodes.length} nodes` : 'None',
       `${formatCount(capture.shed_call_count)} calls shed since start`, sheddingCount > 0),
     createRedundancyTile(status),
-    createTile('Stored', formatByteCount(storage.stored_bytes), `${formatByteCount(storage.free_bytes)} free`, false),
+    createTile('Stored', formatByteCount(storage.stored_bytes), `${formatByteCount(storage.free_bytes)} free${objectStoreSize}`, false),
     createTile('Retention that fits', storage.days_that_fit === null ? 'Unknown' : formatDays(storage.days_that_fit),
       `${formatDays(storage.retention_days)} configured${mediaRetention}`,
       (storage.days_that_fit ?? Infinity) < storage.retention_days));
 }
 
-/** @param {NodeStatus[]} nodes */
-function createNodeTable(nodes) {
+/** @param {NodeStatus} node */
+function getUrgency({state, maintenance, problems}) {
+  if (state === 'down' || state === 'not_ready') return 2;
+  return maintenance || problems.length > 0 ? 1 : 0;
+}
+
+/**
+ * @param {NodeStatus[]} nodes
+ * @param {boolean} listsAll
+ */
+function createNodeTable(nodes, listsAll) {
   /** @type {Record<string, 'good' | 'warning' | 'bad' | undefined>} */
   const tones = {ready: 'good', not_ready: 'warning', down: 'bad'};
   const sortedNodes = [...nodes].sort((left, right) =>
-    Math.sign(right.problems.length) - Math.sign(left.problems.length) ||
+    getUrgency(right) - getUrgency(left) ||
     left.name.localeCompare(right.name, 'en', {numeric: true}));
-  return createTable(['Node', 'State', 'Roles', 'Capture', '>Active calls', '>Coverage lag', '>Stored', 'Problems'],
-    sortedNodes.map(({metrics, ...node}) => [
+  const shownNodes = listsAll ? sortedNodes : sortedNodes.slice(0, MAX_NODE_COUNT);
+  const table = createTable(['Node', 'State', 'Roles', 'Capture', '>Active calls', '>Coverage lag', '>Stored', 'Problems'],
+    shownNodes.map(({metrics, ...node}) => [
       node.name,
-      createBadge(formatName(node.state), tones[node.state] ?? 'neutral'),
+      node.maintenance ? createBadge(`${formatName(node.state)}, in maintenance`, 'neutral') :
+        createBadge(formatName(node.state), tones[node.state] ?? 'neutral'),
       node.roles.join(', '),
       [node.capture_method, node.uses_mirror_port && ', mirror port'],
       metrics.sniffer_active_calls !== undefined && formatCount(metrics.sniffer_active_calls),
@@ -69,6 +84,27 @@ function createNodeTable(nodes) {
       metrics.store_stored_bytes !== undefined && formatByteCount(metrics.store_stored_bytes),
       createHtml('span', {class: 'wrapping bad'}, node.problems.join('; ')),
     ]));
+  return [table, shownNodes.length < nodes.length &&
+    createHtml('a', {href: '#/health/all'}, `Show ${formatCount(nodes.length - shownNodes.length)} more nodes`)];
+}
+
+/**
+ * The problems of a node are in its row.
+ * @param {ClusterStatus} status
+ * @param {boolean} listsAll
+ */
+function createNotices({alerts}, listsAll) {
+  const notices = alerts.filter(({severity, node}) => severity === 'warning' || !node)
+    .sort((left, right) => left.severity.localeCompare(right.severity));
+  return [...new Set(notices.map(({kind}) => kind))].flatMap((kind) => {
+    const all = notices.filter((alert) => alert.kind === kind);
+    const shown = listsAll ? all : all.slice(0, MAX_NOTICE_COUNT_PER_KIND);
+    return [
+      ...shown.map(({severity, node, message}) =>
+        createHtml('p', {class: severity === 'warning' ? 'notice' : 'notice bad'}, node ? `${node}: ${message}` : message)),
+      shown.length < all.length &&
+        createHtml('a', {href: '#/health/all'}, `Show ${formatCount(all.length - shown.length)} more of this kind`)];
+  });
 }
 
 /** @param {SiteStatus} site */
@@ -81,28 +117,30 @@ function describeSite(site) {
   ].filter(Boolean).join('; ');
 }
 
-/** @param {ClusterStatus} status */
-function createNodeCards({nodes, sites}) {
+/**
+ * @param {ClusterStatus} status
+ * @param {boolean} listsAll
+ */
+function createNodeCards({nodes, sites}, listsAll) {
   const siteNames = [...new Set(nodes.map((node) => node.site))].sort();
-  if (siteNames.length === 1) return [createCard('Nodes', createNodeTable(nodes))];
+  if (siteNames.length === 1) return [createCard('Nodes', createNodeTable(nodes, listsAll))];
   return siteNames.map((name) => createCard(name ? `Site ${name}` : 'Default site',
     sites.filter((site) => site.name === name).map((site) => createHtml('p', {class: 'muted'}, describeSite(site))),
-    createNodeTable(nodes.filter((node) => node.site === name))));
+    createNodeTable(nodes.filter((node) => node.site === name), listsAll)));
 }
 
-export async function renderHealthPage() {
+/** @param {boolean} listsAll Otherwise a large cluster gives only its most urgent nodes. */
+export async function renderHealthPage(listsAll) {
   /** @type {ClusterStatus} */
-  const status = await requestJson('status');
+  const status = await requestJson('status?brief=true');
   const outages = status.nodes.flatMap((node) => node.outages).sort((left, right) => right.end.localeCompare(left.end));
   return createHtml('div', {class: 'page refreshing'},
     createHtml('header', {},
       createHtml('h1', {}, 'Cluster health'),
       status.is_healthy ? createBadge('healthy', 'good') : createBadge('needs attention', 'bad'),
       createHtml('span', {class: 'muted actions'}, `Updated ${formatTime(status.time)}`)),
-    createHtml('div', {class: 'findings'},
-      status.problems.map((problem) => createHtml('p', {class: 'notice bad'}, problem)),
-      status.warnings.map((warning) => createHtml('p', {class: 'notice'}, warning))),
+    createHtml('div', {class: 'findings'}, createNotices(status, listsAll)),
     createTiles(status),
-    createNodeCards(status),
+    createNodeCards(status, listsAll),
     outages.length > 0 && createCard('Recent capture outages', createGapTable(outages.slice(0, MAX_OUTAGE_COUNT))));
 }

@@ -141,6 +141,7 @@ interface NodeStatus {
   roles: string[];
   capture_method: string | null;
   uses_mirror_port: boolean;
+  maintenance: {start: string; end: string; user: string} | null;
   problems: string[];
   lag_seconds: number | null;
   outages: Gap[];
@@ -150,11 +151,11 @@ interface NodeStatus {
 interface ClusterStatus {
   time: string;
   is_healthy: boolean;
-  problems: string[];
-  warnings: string[];
+  alerts: {kind: string; severity: string; node: string | null; message: string}[];
   capture: {shedding_nodes: string[]; shed_call_count: number};
   storage: {
     stored_bytes: number;
+    object_store_bytes: number;
     free_bytes: number;
     segment_count: number;
     degraded_segment_count: number;

@@ -45,12 +45,14 @@ groups:
   - name: callcap-gaps
     rules:
       - alert: CallcapNodeDown
-        expr: up{job="callcap"} == 0 or callcap_ready == 0
+        expr: >-
+          (up{job="callcap"} == 0 or callcap_ready == 0) unless on (instance)
+          (last_over_time(callcap_node_info[1d]) and on (node) callcap_cluster_node_maintenance == 1)
         for: 1m
         labels: {severity: critical, kind: node_down}
         annotations: {summary: "{{ $labels.instance }} is down or not ready. `callcap status` gives the reason."}
       - alert: CallcapNodeUnreachable
-        expr: max by (node) (callcap_cluster_node_up) == 0
+        expr: max by (node) (callcap_cluster_node_up) == 0 unless on (node) callcap_cluster_node_maintenance == 1
         for: 1m
         labels: {severity: critical, kind: node_down}
         annotations: {summary: "Node {{ $labels.node }} answers no API node."}
@@ -58,12 +60,12 @@ groups:
         expr: max by (node) (callcap_cluster_node_alerts{severity="problem"}) > 0 unless on (node) callcap_node_info
         for: 2m
         labels: {severity: critical, kind: unscraped_node}
-        annotations: {summary: "Node {{ $labels.node }} has a problem. `callcap status` names it."}
+        annotations: {summary: '{{ or $labels.node "The cluster" }} has a problem. `callcap status` names it.'}
       - alert: CallcapUnscrapedNodeWarning
         expr: max by (node) (callcap_cluster_node_alerts{severity="warning"}) > 0 unless on (node) callcap_node_info
         for: 2m
         labels: {severity: warning, kind: unscraped_node}
-        annotations: {summary: "Node {{ $labels.node }} has a warning. `callcap status` names it."}
+        annotations: {summary: '{{ or $labels.node "The cluster" }} has a warning. `callcap status` names it.'}
       - alert: CallcapEtcdUnreachable
         expr: callcap_etcd_connected == 0
         for: 15m

@@ -47,7 +47,7 @@ constexpr Route kRoutes[] = {
     {"GET", "v1/calls/*/messages", pb::Token::SIGNALING, handle_call<get_messages>, "provisional"},
     {"POST", "v1/calls/*/keep", pb::Token::ADMIN, handle_call<keep_call>},
     {"DELETE", "v1/calls/*", pb::Token::ADMIN, handle_call<delete_call>, "include_kept"},
-    {"GET", "v1/status", pb::Token::SIGNALING, get_cluster_status},
+    {"GET", "v1/status", pb::Token::SIGNALING, get_cluster_status, "brief"},
     {"GET", "metrics", pb::Token::SIGNALING, get_metrics},
     {"GET", "v1/identity", pb::Token::SIGNALING, get_identity},
     {"GET", "v1/tokens", pb::Token::ADMIN, list_tokens},
@@ -56,6 +56,9 @@ constexpr Route kRoutes[] = {
     {"GET", "v1/audit", pb::Token::ADMIN, list_audit_entries,
      "since until on time_zone page_size page_token"},
     {"POST", "v1/nodes/*/decommission", pb::Token::ADMIN, decommission_node, "disk_lost"},
+    {"GET", "v1/nodes/*/safe-to-stop", pb::Token::SIGNALING, get_stop_safety},
+    {"POST", "v1/nodes/*/maintenance", pb::Token::ADMIN, start_maintenance, "duration_seconds force"},
+    {"DELETE", "v1/nodes/*/maintenance", pb::Token::ADMIN, end_maintenance, "if_ready"},
 };
 
 // Returns the route's argument if `request` matches it.
@@ -162,7 +165,8 @@ StatusOr<std::unique_ptr<ApiServer>> start_api_server(ApiOptions options, NodeCo
   const std::shared_ptr<ApiBackend> backend(
       new ApiBackend{context, index, store, TokenStore(index, options.admin_token_hash),
                      DownloadBudget(options.max_download_count, options.download_memory_allowance,
-                                    options.shared_download_memory_size)});
+                                    options.shared_download_memory_size),
+                     MaintenancePlanner(context, options.etcd_members)});
   return start_https_server(
       options, [backend](const HttpRequest& request) { return handle_request(*backend, request); });
 }

@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "api/stop_assessment.h"
 #include "cluster/node_context.h"
 #include "index/index_client.h"
 #include "store/store_client.h"
@@ -25,6 +26,7 @@ struct ApiOptions {
   // So are those that need more memory than their own allowance plus what is left of the shared size.
   size_t download_memory_allowance = size_t{8} << 20;
   size_t shared_download_memory_size = size_t{1} << 30;
+  EtcdMembers etcd_members;
 };
 
 // The HTTPS API and the web page, on their own threads. The destructor stops them and waits for requests in

@@ -2,82 +2,110 @@
 
 #include <fmt/format.h>
 
+#include <nlohmann/json.hpp>
+
 #include "api/monitoring.h"
-#include "runtime/blocking_wait.h"
-#include "runtime/synchronization.h"
+#include "api/status_json.h"
 
 namespace callcap {
 namespace {
 
-// The first status of a large cluster needs a TLS handshake with every node, so a node counts as down only
-// when no other has answered for this long.
-constexpr Duration kStatusSilenceTimeout = kSecond;
-constexpr Duration kMaxMetricsAge = 5 * kSecond;
-// With more API nodes, only the index nodes ask all others, so that the requests do not grow quadratically.
-constexpr int kMaxReportingNodeCount = 32;
+using Json = nlohmann::ordered_json;
 
-using IndexedStatus = std::pair<size_t, StatusOr<pb::NodeStatus>>;
+constexpr Duration kMinMetricsAge = 5 * kSecond;
+constexpr Duration kMetricsAgePerNode = 15 * kMillisecond;
+// With more API nodes, those without the index role copy an index node's text, so that the requests do not
+// grow quadratically.
+constexpr int kMaxCollectingNodeCount = 32;
+constexpr Duration kCopyTimeout = 3 * kSecond;
 
-Task<IndexedStatus> request_indexed_status(NodeContext& context, size_t index, std::string node) {
-  co_return IndexedStatus(index, co_await request_node_status(context, node));
+std::string format_gauge_header(std::string_view name, std::string_view help) {
+  return fmt::format("# HELP callcap_{0} {1}\n# TYPE callcap_{0} gauge\n", name, help);
 }
 
-bool should_report_cluster(const ClusterView& view, const std::string& name) {
-  const pb::NodeInfo* own_node = view.find_node(name);
+std::string format_cluster_metrics(const Json& status) {
+  std::string up_text = format_gauge_header("cluster_node_up", "1 if the node answers the reporting one.");
+  std::string maintenance_text =
+      format_gauge_header("cluster_node_maintenance", "1 if the node is in maintenance.");
+  std::string count_text = format_gauge_header(
+      "cluster_node_alerts", "Number of problems or warnings of the node, or without one of the cluster.");
+  std::map<std::pair<std::string, std::string>, size_t> counts;  // By node and severity.
+  std::set<std::string> alert_lines;
+  for (const Json& alert : status.at("alerts")) {
+    const std::string node = alert.at("node").is_null() ? "" : alert.at("node");
+    const std::string severity = alert.at("severity");
+    ++counts[{node, severity}];
+    alert_lines.insert(fmt::format("callcap_cluster_alert{{{},{},{}}} 1\n", format_label("node", node),
+                                   format_label("kind", alert.at("kind")),
+                                   format_label("severity", severity)));
+  }
+  const auto append_counts = [&](const std::string& node) {
+    for (const char* severity : {"problem", "warning"}) {
+      count_text += fmt::format("callcap_cluster_node_alerts{{{},severity=\"{}\"}} {}\n",
+                                format_label("node", node), severity, counts[{node, severity}]);
+    }
+  };
+  append_counts("");
+  for (const Json& node : status.at("nodes")) {
+    if (node.at("state") == "decommissioned") continue;
+    const std::string name = node.at("name");
+    const std::string label = format_label("node", name);
+    const bool is_up = node.at("state") != "down";
+    up_text += fmt::format("callcap_cluster_node_up{{{}}} {:d}\n", label, is_up);
+    maintenance_text += fmt::format("callcap_cluster_node_maintenance{{{}}} {:d}\n", label,
+                                    !node.at("maintenance").is_null());
+    if (is_up) append_counts(name);
+  }
+  return fmt::format(
+      "{}{}{}{}{}", up_text, maintenance_text, count_text,
+      format_gauge_header("cluster_alert", "Present while a node, or the cluster, has this alert."),
+      fmt::join(alert_lines, ""));
+}
+
+// Returns null if this node collects the report itself. Nodes choose alike, so that one index node collects.
+const pb::NodeInfo* choose_collector(const NodeContext& context, const ClusterView& view) {
   const auto has_api = [](const pb::NodeInfo& node) {
     return !node.lacks_api() && !node.is_decommissioned();
   };
-  return own_node && !own_node->is_decommissioned() &&
-         (own_node->is_index() || std::ranges::count_if(view.get_nodes(), has_api) <= kMaxReportingNodeCount);
+  if (view.find_node(context.name)->is_index() ||
+      std::ranges::count_if(view.get_nodes(), has_api) <= kMaxCollectingNodeCount)
+    return nullptr;
+  const auto collector = std::ranges::find_if(view.get_nodes(), [&](const pb::NodeInfo& node) {
+    return node.is_index() && !node.is_decommissioned() && !context.peers.is_suspected(node.name());
+  });
+  return collector == view.get_nodes().end() ? nullptr : &*collector;
 }
 
-Task<std::string> format_cluster_metrics(NodeContext& context) {
+Task<std::string> collect_cluster_metrics(NodeContext& context) {
+  if (context.is_decommissioned()) co_return "";
   const std::shared_ptr<const ClusterView> view = context.membership.get_view();
-  if (!should_report_cluster(*view, context.name)) co_return "";
-  const std::vector<StatusOr<pb::NodeStatus>> statuses = co_await collect_node_statuses(context, view);
-  std::string up_text =
-      "# HELP callcap_cluster_node_up 1 if the node answers this one.\n# TYPE callcap_cluster_node_up "
-      "gauge\n";
-  std::string alert_text =
-      "# HELP callcap_cluster_node_alerts Number of problems or warnings that the node reports.\n"
-      "# TYPE callcap_cluster_node_alerts gauge\n";
-  for (size_t index = 0; index < statuses.size(); ++index) {
-    const pb::NodeInfo& node = view->get_nodes()[index];
-    if (node.is_decommissioned()) continue;
-    const std::string label = format_node_label(node.name());
-    up_text += fmt::format("callcap_cluster_node_up{{{}}} {:d}\n", label, statuses[index].ok());
-    if (!statuses[index].ok()) continue;
-    for (const bool is_warning : {false, true}) {
-      alert_text += fmt::format(
-          "callcap_cluster_node_alerts{{{},severity=\"{}\"}} {}\n", label, is_warning ? "warning" : "problem",
-          std::ranges::count(statuses[index]->alerts(), is_warning, &pb::Alert::is_warning));
-    }
+  if (const pb::NodeInfo* collector = choose_collector(context, *view)) {
+    const auto response =
+        co_await context.peers.call_rpc(collector->name(), kGetClusterMetrics, {}, kCopyTimeout);
+    if (response.ok()) co_return response->text();
   }
-  co_return up_text + alert_text;
+  const ClusterReport report = co_await collect_cluster_report(context, nullptr);
+  co_return co_await run_in_worker(context.loop, WorkerPool::kQuery, [&] {
+    return format_cluster_metrics(make_status_json(context, report, /*is_brief=*/true));
+  });
 }
 
 }  // namespace
 
-Task<std::vector<StatusOr<pb::NodeStatus>>> collect_node_statuses(NodeContext& context,
-                                                                  std::shared_ptr<const ClusterView> view) {
-  std::vector<StatusOr<pb::NodeStatus>> statuses;
-  TaskGroup<IndexedStatus> requests(context.loop);
-  for (const pb::NodeInfo& node : view->get_nodes()) {
-    requests.add_task(request_indexed_status(context, statuses.size(), node.name()));
-    statuses.emplace_back(absl::DeadlineExceededError(node.name() + ": timed out"));
-  }
-  while (auto response = co_await requests.take_next(kStatusSilenceTimeout))
-    statuses[response->first] = std::move(response->second);
-  co_return statuses;
+Task<std::string> ClusterMetrics::get_text(NodeContext& context) {
+  const int node_count = context.membership.get_view()->get_nodes().size();
+  return text_.get_result(context.loop, std::max(kMinMetricsAge, node_count * kMetricsAgePerNode),
+                          collect_cluster_metrics(context));
 }
 
-std::string ClusterMetrics::get_text(NodeContext& context) {
-  const std::lock_guard lock(mutex_);
-  if (context.loop.get_monotonic_time() >= expiry_time_) {
-    text_ = submit_task(context.loop, format_cluster_metrics(context)).get();
-    expiry_time_ = context.loop.get_monotonic_time() + kMaxMetricsAge;
-  }
-  return text_;
+void serve_cluster_metrics(NodeContext& context) {
+  register_rpc(context.network, kGetClusterMetrics,
+               [&context, metrics = std::make_shared<ClusterMetrics>()](
+                   pb::Empty /*request*/) -> Task<StatusOr<pb::ClusterMetricsResponse>> {
+                 pb::ClusterMetricsResponse response;
+                 response.set_text(co_await metrics->get_text(context));
+                 co_return response;
+               });
 }
 
 }  // namespace callcap

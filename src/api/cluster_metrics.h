@@ -1,25 +1,23 @@
 #pragma once
 
-#include <mutex>
+#include "api/cluster_report.h"
 
-#include "cluster/node_context.h"
-
-// What an API node reports about the other nodes, which monitoring may not scrape.
 namespace callcap {
 
-// Returns the status of each node of `view`, in its order.
-Task<std::vector<StatusOr<pb::NodeStatus>>> collect_node_statuses(NodeContext& context,
-                                                                  std::shared_ptr<const ClusterView> view);
+inline constexpr RpcMethod<pb::Empty, pb::ClusterMetricsResponse> kGetClusterMetrics{
+    "node.get_cluster_metrics"};
 
+// The state and alerts of all nodes, which monitoring may not scrape. Used on the event loop only.
 class ClusterMetrics {
  public:
-  // Returns Prometheus's text format, at most 5 s old. Runs on request threads and blocks on the event loop.
-  std::string get_text(NodeContext& context);
+  // Returns Prometheus's text format, which is at most 5 s old, or 15 ms per node in a large cluster.
+  Task<std::string> get_text(NodeContext& context);
 
  private:
-  std::mutex mutex_;  // Guards the next two members.
-  std::string text_;
-  Timestamp expiry_time_ = std::numeric_limits<Timestamp>::min();  // Monotonic.
+  ExpiringResult<std::string> text_;
 };
+
+// Answers kGetClusterMetrics. Index nodes call it.
+void serve_cluster_metrics(NodeContext& context);
 
 }  // namespace callcap

@@ -7,20 +7,23 @@ namespace callcap {
 
 Status ApiRequest::write_audit_entry(std::string_view action, std::string_view subject,
                                      bool may_defer) const {
+  return backend.run_on_loop(
+      [&] { return append_audit_entry(std::string(action), std::string(subject), may_defer); });
+}
+
+Task<Status> ApiRequest::append_audit_entry(std::string action, std::string subject, bool may_defer) const {
   pb::AuditEntry entry;
   entry.set_time(backend.node.clock.get_time());
   entry.set_user(token.name());
   entry.set_client_address(http.client_address);
   entry.set_node(backend.node.name);
-  entry.set_action(std::string(action));
-  entry.set_subject(std::string(subject));
-  const Status status = backend.run_on_loop([&]() -> Task<Status> {
-    const uint64_t nonce = backend.node.loop.generate_random();
-    const Status append_status = co_await append_audit_entry(backend.index, entry, nonce);
-    if (append_status.ok() || !may_defer) co_return append_status;
-    co_return co_await defer_audit_entry(backend.node, backend.index, entry, nonce);
-  });
-  return to_unavailable(add_context(status, "cannot write the audit log"));
+  entry.set_action(std::move(action));
+  entry.set_subject(std::move(subject));
+  const uint64_t nonce = backend.node.loop.generate_random();
+  Status status = co_await callcap::append_audit_entry(backend.index, entry, nonce);
+  if (!status.ok() && may_defer)
+    status = co_await defer_audit_entry(backend.node, backend.index, entry, nonce);
+  co_return to_unavailable(add_context(status, "cannot write the audit log"));
 }
 
 StatusOr<TimeRange> ApiRequest::get_time_range() const {

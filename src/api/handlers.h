@@ -5,6 +5,7 @@
 #include "api/cluster_metrics.h"
 #include "api/download_budget.h"
 #include "api/http_message.h"
+#include "api/maintenance_planner.h"
 #include "api/token_store.h"
 #include "runtime/blocking_wait.h"
 
@@ -29,7 +30,9 @@ struct ApiBackend {
   StoreClient& store;
   TokenStore tokens;
   DownloadBudget download_budget;
+  MaintenancePlanner maintenance;
   ApiCounters counters;
+  ClusterReportCache cluster_reports;
   ClusterMetrics cluster_metrics;
 
   // Calls `create_task` on the event loop and blocks until the task has finished.
@@ -51,6 +54,8 @@ struct ApiRequest {
 
   // The caller must not perform `action` if this fails. With `may_defer`, this node's disk suffices.
   Status write_audit_entry(std::string_view action, std::string_view subject, bool may_defer = false) const;
+  // The same, on the event loop.
+  Task<Status> append_audit_entry(std::string action, std::string subject, bool may_defer) const;
   // Resolves the parameters since, until, on and time_zone.
   StatusOr<TimeRange> get_time_range() const;
 };
@@ -74,6 +79,9 @@ ApiResult search_calls(const ApiRequest& request);
 
 ApiResult get_cluster_status(const ApiRequest& request);
 ApiResult get_metrics(const ApiRequest& request);
+ApiResult get_stop_safety(const ApiRequest& request);
+ApiResult start_maintenance(const ApiRequest& request);
+ApiResult end_maintenance(const ApiRequest& request);
 
 ApiResult get_identity(const ApiRequest& request);
 ApiResult list_tokens(const ApiRequest& request);

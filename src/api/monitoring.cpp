@@ -74,9 +74,9 @@ std::optional<HttpResponse> serve_health_check(NodeContext& context, const HttpR
   return std::nullopt;
 }
 
-std::string format_node_label(const std::string& node) {
-  return fmt::format("node=\"{}\"",
-                     absl::StrReplaceAll(node, {{"\\", "\\\\"}, {"\"", "\\\""}, {"\n", "\\n"}}));
+std::string format_label(std::string_view name, const std::string& value) {
+  return fmt::format("{}=\"{}\"", name,
+                     absl::StrReplaceAll(value, {{"\\", "\\\\"}, {"\"", "\\\""}, {"\n", "\\n"}}));
 }
 
 HttpResponse make_metrics_response(const std::string& node, pb::NodeStatus status) {
@@ -93,7 +93,7 @@ HttpResponse make_metrics_response(const std::string& node, pb::NodeStatus statu
   response.body += fmt::format(
       "# HELP callcap_node_info The node's name.\n# TYPE callcap_node_info gauge\ncallcap_node_info{{{}}} "
       "1\n",
-      format_node_label(node));
+      format_label("node", node));
   return response;
 }
 

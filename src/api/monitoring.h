@@ -15,8 +15,8 @@ std::optional<HttpResponse> serve_health_check(NodeContext& context, const HttpR
 
 // Returns the metrics and alerts of `status` in Prometheus's text format.
 HttpResponse make_metrics_response(const std::string& node, pb::NodeStatus status);
-// Returns the Prometheus label `node`.
-std::string format_node_label(const std::string& node);
+// Returns a Prometheus label with its quoted value.
+std::string format_label(std::string_view name, const std::string& value);
 
 // Serves only /metrics, /healthz and /readyz, without a token. `context` must outlive the server.
 StatusOr<std::unique_ptr<ApiServer>> start_metrics_server(const ApiOptions& options, NodeContext& context);

@@ -119,6 +119,12 @@ StatusOr<int64_t> EtcdClient::compare_and_put(const EtcdEntry& entry) {
   return response.header().revision();
 }
 
+Status EtcdClient::probe_members() {
+  pb::etcd::RangeRequest request;
+  request.set_key("/callcap/probe");
+  return send_request<pb::etcd::RangeResponse>(kRangeMethod, request, kRequestTimeout).status();
+}
+
 Status EtcdClient::watch_prefix(const std::string& prefix, const ChangeHandler& on_change) {
   pb::etcd::RangeRequest request;
   set_prefix_range(request, prefix);

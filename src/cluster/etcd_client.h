@@ -37,6 +37,9 @@ class EtcdClient {
   // Aborted.
   StatusOr<int64_t> compare_and_put(const EtcdEntry& entry);
 
+  // Succeeds if a member answers that is part of a quorum.
+  Status probe_members();
+
   // Reports the entries under `prefix` and then every change, until an error or cancel_watch.
   Status watch_prefix(const std::string& prefix, const ChangeHandler& on_change);
   // Ends the current watch_prefix call, if it has connected.

@@ -20,8 +20,8 @@ std::vector<std::string> list_index_stop_risks(const ClusterView& view, const st
   }
   other_nodes.erase(node);
   if (shard_count == 0) return {};
-  return {fmt::format("{} index shards would have no quorum; their other unavailable replicas: {}", shard_count,
-                      fmt::join(other_nodes, ", "))};
+  return {fmt::format("{} index shards would have no quorum; their other unavailable replicas: {}",
+                      shard_count, fmt::join(other_nodes, ", "))};
 }
 
 }  // namespace callcap

@@ -2,11 +2,13 @@
 
 #include <fmt/format.h>
 
+#include "api/cluster_metrics.h"
 #include "cluster/deleted_blocks.h"
 #include "cluster/synchronized_clock.h"
 #include "index/deletion_witness.h"
 #include "index/row.h"
 #include "index/rpc_methods.h"
+#include "index/segment_check.h"
 #include "index/write_permission.h"
 #include "sniffer/rpc_methods.h"
 #include "store/segment_catalog.h"
@@ -44,6 +46,7 @@ constexpr std::pair<std::string_view, RoleMask> kRequiredRoles[] = {
     {kExchangeState.name, kIndex},      {kKeepBlock.name, kIndex},
     {kGetPlan.name, kSniffer},          {kReadFragments.name, kStore},
     {kFindPendingCall.name, kApi},      {kAppendDeletionLog.name, kIndex | kApi},
+    {kCheckSegments.name, kApi},        {kGetClusterMetrics.name, kApi},
 };
 
 bool holds_shard(const pb::ShardMap& map, const std::string& node) {

@@ -133,6 +133,9 @@ class Node {
     if (!options_.http_endpoint) return absl::OkStatus();
     server.listen_endpoint = *options_.http_endpoint;
     server.admin_token_hash = credentials_.admin_token_hash;
+    server.etcd_members = {options_.etcd_urls, [files = credentials_.files](const EtcdUrl& url) {
+                             return EtcdClient({url}, files).probe_members();
+                           }};
     ASSIGN_OR_RETURN(api_server_, start_api_server(server, *context_, roles_->get_index_client(),
                                                    roles_->get_store_client()));
     return absl::OkStatus();

@@ -1,6 +1,8 @@
 #include "node/node_roles.h"
 
+#include "api/cluster_metrics.h"
 #include "index/rpc_methods.h"
+#include "index/segment_check.h"
 #include "index/write_marks.h"
 #include "node/node_alerts.h"
 #include "sniffer/mirror_role.h"
@@ -26,8 +28,13 @@ NodeRoles::NodeRoles(NodeContext& context, const RoleResources& resources)
   if (resources.packet_source)
     start_role(
         make_sniffer_role(context, resources.sniffer_options, *resources.packet_source, *store_client_));
-  register_rpc(context.network, kGetNodeStatus,
-               [this](pb::Empty /*request*/) -> Task<StatusOr<pb::NodeStatus>> { co_return get_status(); });
+  register_rpc(context.network, kGetSelectedNodeStatus,
+               [this](pb::NodeStatusRequest request) -> Task<StatusOr<pb::NodeStatus>> {
+                 pb::NodeStatus status = get_status();
+                 if (!request.omits_help()) co_return status;
+                 for (pb::Metric& metric : *status.mutable_metrics()) metric.clear_help();
+                 co_return status;
+               });
 }
 
 void NodeRoles::start_role(std::unique_ptr<Role> role) {
@@ -42,6 +49,10 @@ Task<> NodeRoles::wait_for_confirmed_time() {
 Task<> NodeRoles::start_index_role(KeyValueStore& index_store, Timestamp* resident_mark) {
   co_await wait_for_confirmed_time();
   start_role(make_index_role(context_, index_store, resident_mark));
+  register_rpc(context_.network, kCheckSegments, [this](pb::CheckSegmentsRequest request) {
+    return check_local_segments(context_, std::move(request));
+  });
+  serve_cluster_metrics(context_);
 }
 
 Task<> NodeRoles::start_storage_roles(RoleResources resources) {

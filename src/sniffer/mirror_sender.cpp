@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "fragment/fragment.h"
 #include "cluster/maintenance.h"
+#include "fragment/fragment.h"
 #include "sniffer/mirror_placement.h"
 #include "sniffer/rpc_methods.h"
 

@@ -77,6 +77,14 @@ def make_expectation(phase_index, alert_names):
             "exp_samples": [{"labels": f'{{alertname="{name}"}}', "value": 1} for name in alert_names]}
 
 
+def run_rule_test(series, expectations, directory):
+    test_file = directory / "test.yml"
+    test_file.write_text(json.dumps({
+        "rule_files": [str(RULES_FILE)], "evaluation_interval": "5m",
+        "tests": [{"interval": "1m", "input_series": series, "promql_expr_test": expectations}]}))
+    run_command("promtool", "test", "rules", test_file)
+
+
 @pytest.mark.parametrize("alert_name, fault_metrics", FAULTS, ids=[name for name, _ in FAULTS])
 def test_rule_fires_only_during_its_fault(alert_name, fault_metrics, tmp_path):
     series = []
@@ -88,11 +96,17 @@ def test_rule_fires_only_during_its_fault(alert_name, fault_metrics, tmp_path):
         is_shared = metric.startswith("callcap_cluster_")
         series.append(make_series(metric, "healthy", values if is_shared else [value] * 3))
     expectations = [make_expectation(0, []), make_expectation(1, [alert_name]), make_expectation(2, [])]
-    test_file = tmp_path / "test.yml"
-    test_file.write_text(json.dumps({
-        "rule_files": [str(RULES_FILE)], "evaluation_interval": "5m",
-        "tests": [{"interval": "1m", "input_series": series, "promql_expr_test": expectations}]}))
-    run_command("promtool", "test", "rules", test_file)
+    run_rule_test(series, expectations, tmp_path)
+
+
+def test_node_in_maintenance_is_down_without_an_alert_until_that_ends(tmp_path):
+    series = [make_series("up", "relay", [1, 0, 0]),
+              make_series('callcap_node_info node="relay"', "relay", [1]),
+              make_series('callcap_cluster_node_up node="relay"', "api", [1, 0, 0]),
+              make_series('callcap_cluster_node_maintenance node="relay"', "api", [1, 1, 0])]
+    expectations = [make_expectation(1, []),
+                    make_expectation(2, ["CallcapNodeDown", "CallcapNodeUnreachable"])]
+    run_rule_test(series, expectations, tmp_path)
 
 
 def test_every_metric_fault_has_a_rule():

@@ -4,6 +4,7 @@ import contextlib
 import json
 import re
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from manual import get_code_blocks
@@ -167,6 +168,30 @@ def test_node_joins_while_etcd_member_is_down(deployment):
     wait_until(lambda: "index4" in deployment.run_client("status").stdout, "status lists index4")
     deployment.start_process("etcd1")
     deployment.wait_until_ready("etcd1")
+
+
+def test_rolling_restart_stops_one_index_replica_at_a_time(deployment):
+    names = ["index1", "index2", "index3", "index4"]
+    deployment.calls.start_call(talk_ms=8000)
+    in_maintenance = set()
+
+    def restart_node(name):
+        deployment.run_client("maintenance", "start", name, "--wait")
+        in_maintenance.add(name)
+        deployment.stop_process(name)
+        assert in_maintenance == {name}
+        other = next(other for other in names if other != name)
+        assert "no quorum" in deployment.run_client("status", "--safe-to-stop", other, exit_codes=(1,)).stdout
+        wait_until(lambda: "down, maintenance until" in deployment.run_client("status").stdout, "it is down")
+        assert f"{name}: no answer" not in deployment.run_client("status").stdout
+        deployment.start_process(name)
+        in_maintenance.remove(name)
+        deployment.run_client("maintenance", "end", name, "--wait")
+
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(restart_node, names[:3]))
+    assert deployment.run_client("audit").stdout.count("end_maintenance") == 3
+    deployment.wait_until_healthy()
 
 
 def test_admin_token_rotation(deployment):
