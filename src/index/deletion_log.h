@@ -10,7 +10,7 @@
 #include "runtime/synchronization.h"
 
 // The deletion log has the decisions that an earlier copy of the index must not undo: tombstones, keep
-// records and token revocations. Every node has a copy, so an entry has no number, Call-ID or block key.
+// records and token revocations. Sniffers have a copy, so an entry has no number, Call-ID or block key.
 namespace callcap {
 
 // Returns one entry for each such value of `row`, and ignores all others.

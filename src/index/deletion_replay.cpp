@@ -4,6 +4,7 @@
 #include "index/deletion_log.h"
 #include "index/deletion_witness.h"
 #include "index/rpc_methods.h"
+#include "index/witness_choice.h"
 
 namespace callcap {
 namespace {
@@ -41,11 +42,10 @@ Task<> DeletionReplay::collect_entries() {
 // Most logs are equal, so their digests decide which ones to read. Fails only without this node's own log.
 Task<Status> DeletionReplay::query_witnesses() {
   std::vector<pb::NodeInfo> witnesses;
-  for (const auto view = context_.membership.get_view(); const pb::NodeInfo& node : view->get_nodes()) {
-    if (node.name() != context_.name && !node.is_decommissioned() &&
-        !answered_witnesses_.contains(node.name()) &&
-        !(has_queried_witnesses_ && context_.peers.is_suspected(node.name())))
-      witnesses.push_back(node);
+  for (const auto view = context_.membership.get_view(); const std::string& name : list_observers_and_index_nodes(*view)) {
+    if (name != context_.name && !answered_witnesses_.contains(name) &&
+        !(has_queried_witnesses_ && context_.peers.is_suspected(name)))
+      witnesses.push_back(*view->find_node(name));
   }
   if (witnesses.empty()) co_return absl::OkStatus();
   pb::ReadDeletionLogRequest request;

@@ -16,7 +16,7 @@ class DeletionReplay {
  public:
   DeletionReplay(NodeContext& context, Replica& replica) : context_(context), replica_(replica) {}
 
-  // Reads the log of each node once, whenever it first answers. Never returns.
+  // Reads the log of each observer and index node once, whenever it first answers. Never returns.
   Task<> collect_entries();
   // Writes the entries that the replica lacks in `shards`.
   Task<Status> apply_entries(ShardMask shards);

@@ -4,7 +4,7 @@
 
 #include "index/deletion_log.h"
 #include "index/rpc_methods.h"
-#include "index/write_marks.h"
+#include "index/witness_choice.h"
 
 namespace callcap {
 namespace {
@@ -35,13 +35,17 @@ std::vector<std::string> list_sources(const NodeContext& context) {
   return names;
 }
 
+bool is_log_holder(const NodeContext& context) {
+  return std::ranges::count(list_observers_and_index_nodes(*context.membership.get_view()), context.name) != 0;
+}
+
 Task<> poll_index_nodes(NodeContext& context, DeletionLog& log) {
   std::map<std::string, pb::DeletionLogCursor> cursors;
   while (true) {
     const bool is_index = is_index_node(*context.membership.get_view(), context.name);
     co_await sleep_for(context.loop, is_index ? kIndexNodePollInterval : kPollInterval);
     const std::vector<std::string> sources = list_sources(context);
-    if (sources.empty() || context.is_decommissioned()) continue;
+    if (sources.empty() || !is_log_holder(context)) continue;
     const std::string& source = sources[context.loop.generate_random() % sources.size()];
     for (bool has_more = true; has_more;) {
       pb::ReadDeletionLogRequest request;
@@ -60,12 +64,15 @@ Task<> poll_index_nodes(NodeContext& context, DeletionLog& log) {
 // Nodes without the index role come first, because all index nodes can be restored from snapshots together.
 std::vector<std::string> rank_log_witnesses(const NodeContext& context,
                                             const ShardLayout::NodeShards& replicas) {
-  std::vector<std::string> names = rank_witnesses(context);
+  const std::shared_ptr<const ClusterView> view = context.membership.get_view();
+  std::vector<std::string> names = list_observers_and_index_nodes(*view);
   std::erase_if(names, [&](const std::string& name) {
     return replicas.contains(name) || context.peers.is_suspected(name);
   });
-  const std::shared_ptr<const ClusterView> view = context.membership.get_view();
-  std::ranges::stable_partition(names, [&](const std::string& name) { return !is_index_node(*view, name); });
+  std::ranges::stable_sort(names, {}, [&](const std::string& name) {
+    return std::tuple(is_index_node(*view, name), name != context.name,
+                      view->get_site(name) != view->get_site(context.name));
+  });
   names.resize(std::min(names.size(), kMaxAskedWitnessCount));
   return names;
 }
@@ -117,7 +124,7 @@ Task<Status> log_written_rows(NodeContext& context, const std::vector<pb::Row>& 
     requests.add_task(
         label_append(context.peers.call_rpc(node, kAppendDeletionLog, batch, kIndexRpcTimeout), is_witness));
   };
-  // Every writer keeps a copy. One without the index role is the first witness.
+  // A writer that has the log keeps a copy. An observer is its own first witness.
   if (is_index_node(*context.membership.get_view(), context.name)) replicas.try_emplace(context.name);
   for (const auto& [node, shards] : replicas) send_request(node, /*is_witness=*/false);
   const std::vector<std::string> witnesses = rank_log_witnesses(context, replicas);

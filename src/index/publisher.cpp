@@ -75,6 +75,7 @@ Task<bool> send_batches(PublisherState& state, const std::string& node, Cursor& 
   if (!is_probe && delivery.batches.empty() && !delivery.needs_state) co_return false;
   pb::WriteRowsRequest request;
   request.set_epoch(layout->map.epoch());
+  request.set_known_write_mark(get_known_write_mark(state.context, node));
   for (const auto& batch : delivery.batches) request.add_batches(batch->bytes);
   const auto response = co_await state.context.peers.call_bundled_rpc(state.context.name, node, kPublishRows,
                                                                       request, kIndexRpcTimeout);

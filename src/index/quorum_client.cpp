@@ -6,6 +6,7 @@
 #include "index/row_losses.h"
 #include "index/rpc_methods.h"
 #include "index/search_table.h"
+#include "index/witness_choice.h"
 #include "index/write_marks.h"
 #include "runtime/synchronization.h"
 
@@ -14,7 +15,7 @@ namespace {
 
 // How long a read waits for a settled quorum once it has a quorum.
 constexpr Duration kSettledQuorumTimeout = 20 * kMillisecond;
-// How long a write waits for the third replica before it asks a witness.
+// How long a write waits for the third replica, beyond the round trip to its site, before it needs witnesses.
 constexpr Duration kLastReplicaTimeout = 10 * kMillisecond;
 constexpr Duration kCatchUpRetryDelay = 200 * kMillisecond;
 
@@ -215,22 +216,29 @@ Task<RowSet> QuorumClient::read_range(KeyRange range, ShardMask shards, size_t r
   co_return merge_answers(co_await query_replicas(kReadRows, shards, [&](ShardMask) { return request; }));
 }
 
-Task<ShardFailures> QuorumClient::write_rows(std::vector<pb::Row> rows, ShardMask coverage_shards) {
-  ShardMask shards = 0;
-  for (const pb::Row& row : rows) shards |= get_target_shards(row.key(), coverage_shards);
-  auto answers = co_await query_replicas(kWriteRows, shards, [&](ShardMask node_shards) {
+Task<QuorumClient::Answers<pb::WriteRowsResponse>> QuorumClient::send_rows(const std::vector<pb::Row>& rows,
+                                                                           ShardMask shards,
+                                                                           bool awaits_witnesses) {
+  return query_replicas(kWriteRows, shards, [&rows, awaits_witnesses](ShardMask node_shards) {
     pb::RowBatch batch;
     for (const pb::Row& row : rows) {
       if (get_row_shards(row.key()) & node_shards) *batch.add_rows() = row;
     }
     pb::WriteRowsRequest request;
     request.add_batches(batch.SerializeAsString());
+    request.set_awaits_witnesses(awaits_witnesses);
     return request;
   });
-  if (const ShardMask failed_shards = co_await witness_write(answers, shards & ~answers.failures.shards)) {
-    answers.failures.add_failures(
-        {failed_shards,
-         absl::UnavailableError("two index replicas have the write, but no third node answers")});
+}
+
+Task<ShardFailures> QuorumClient::write_rows(std::vector<pb::Row> rows, ShardMask coverage_shards) {
+  ShardMask shards = 0;
+  for (const pb::Row& row : rows) shards |= get_target_shards(row.key(), coverage_shards);
+  auto answers = co_await send_rows(rows, shards, /*awaits_witnesses=*/false);
+  // The rows are sent again, because a replica can have restarted on an earlier disk since it answered.
+  if (const ShardMask unwitnessed = co_await find_unwitnessed_shards(answers, shards & ~answers.failures.shards)) {
+    const auto witnessed = co_await send_rows(rows, unwitnessed, /*awaits_witnesses=*/true);
+    answers.failures.add_failures(witnessed.failures);
   }
   std::erase_if(rows,
                 [&](const pb::Row& row) { return get_row_shards(row.key()) & answers.failures.shards; });
@@ -245,21 +253,29 @@ Task<Status> QuorumClient::write_records(std::vector<pb::Record> records) {
   co_return (co_await write_rows(std::move(rows))).error;
 }
 
-Task<ShardMask> QuorumClient::witness_write(Answers<pb::WriteRowsResponse>& answers, ShardMask shards) {
-  if (shards == 0 || !requires_witnesses(*context_.membership.get_view())) co_return 0;
-  const Timestamp deadline = context_.loop.get_monotonic_time() + kLastReplicaTimeout;
+bool QuorumClient::are_witnesses_required() {
+  if (const auto view = context_.membership.get_view(); std::exchange(checked_view_, view) != view)
+    are_witnesses_required_ = requires_witnesses(*view);
+  return are_witnesses_required_;
+}
+
+Task<ShardMask> QuorumClient::find_unwitnessed_shards(Answers<pb::WriteRowsResponse>& answers,
+                                                      ShardMask shards) {
+  const Timestamp start = context_.loop.get_monotonic_time();
   while (true) {
     ShardMask incomplete_shards = 0;
     bool is_answer_expected = true;
+    Duration round_trip = 0;
     for (const auto& [node, node_shards] : answers.layout->node_shards) {
       if (!(node_shards & shards) || answers.answering_nodes.contains(node)) continue;
       incomplete_shards |= node_shards & shards;
       is_answer_expected &= !context_.peers.is_suspected(node);
+      round_trip = std::max(round_trip, context_.peers.get_site_round_trip(node));
     }
-    if (incomplete_shards == 0) co_return 0;
+    if (incomplete_shards == 0 || !are_witnesses_required()) co_return 0;
     const auto next = co_await answers.requests.take_next(
-        is_answer_expected ? deadline - context_.loop.get_monotonic_time() : 0);
-    if (!next) co_return co_await store_write_marks(context_, answers.answering_nodes, incomplete_shards);
+        is_answer_expected ? start + round_trip + kLastReplicaTimeout - context_.loop.get_monotonic_time() : 0);
+    if (!next) co_return incomplete_shards;
     if (next->second.ok()) answers.answering_nodes[next->first] = answers.layout->get_shards(next->first);
   }
 }

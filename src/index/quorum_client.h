@@ -69,8 +69,11 @@ class QuorumClient {
   template <typename Request, typename Response, typename MakeRequest>
   Task<Answers<Response>> query_replicas(RpcMethod<Request, Response> method, ShardMask shards,
                                          MakeRequest make_request, Duration catch_up_wait = 0);
-  // Returns those of `shards` whose write is neither on all replicas nor known to a witness.
-  Task<ShardMask> witness_write(Answers<pb::WriteRowsResponse>& answers, ShardMask shards);
+  Task<Answers<pb::WriteRowsResponse>> send_rows(const std::vector<pb::Row>& rows, ShardMask shards,
+                                                 bool awaits_witnesses);
+  bool are_witnesses_required();
+  // Waits briefly for the last replicas. Returns those of `shards` whose write then needs witnesses.
+  Task<ShardMask> find_unwitnessed_shards(Answers<pb::WriteRowsResponse>& answers, ShardMask shards);
   ShardMask get_available_shards(const ShardLayout& layout) const;
   static RowSet merge_answers(Answers<pb::ReadRowsResponse> answers);
 
@@ -78,6 +81,8 @@ class QuorumClient {
   Duration suspected_node_timeout_;
   Duration catch_up_timeout_;
   ShardLayoutCache layouts_;
+  std::shared_ptr<const ClusterView> checked_view_;
+  bool are_witnesses_required_ = false;  // In `checked_view_`.
 };
 
 }  // namespace callcap

@@ -150,14 +150,20 @@ Task<StatusOr<pb::SearchResponse>> Replica::answer_search(pb::SearchRequest requ
 }
 
 Task<StatusOr<pb::WriteRowsResponse>> Replica::answer_write(pb::WriteRowsRequest request) {
+  if (request.known_write_mark() != unverified_mark_)
+    known_mark_ = std::max(known_mark_, request.known_write_mark());
+  // A write from before a shard was current may have no mark of its own.
+  const ShardMask marked_shards = request.awaits_witnesses() ? current_shards_ : kAllShards;
   auto& batches = *request.mutable_batches();
   CO_RETURN_IF_ERROR(co_await write_batches(
       {std::make_move_iterator(batches.begin()), std::make_move_iterator(batches.end())}));
   if (resident_mark_ && current_shards_ != 0) *resident_mark_ = std::max(write_mark_, unverified_mark_);
+  if (request.awaits_witnesses() && marked_shards != 0) CO_RETURN_IF_ERROR(co_await confirm_marks_());
   // The state is taken last, so that a write that a new replica's copy may have missed reveals
   // the new epoch.
   pb::WriteRowsResponse response;
   *response.mutable_state() = make_state(request.epoch());
+  response.mutable_state()->set_current_shards(current_shards_ & marked_shards);
   co_return response;
 }
 

@@ -3,9 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include "base/time_units.h"
+#include "cluster/maintenance.h"
 #include "index/row_losses.h"
 #include "index/rpc_methods.h"
 #include "index/ticks.h"
+#include "index/witness_choice.h"
 #include "index/write_marks.h"
 
 namespace callcap {
@@ -18,7 +20,8 @@ constexpr Duration kStateTimeout = 2 * kSecond;
 constexpr Duration kUnreachableTimeout = 3 * kSecond;
 constexpr Duration kWitnessRetryDelay = 2 * kSecond;
 constexpr Duration kOwnWitnessRetryDelay = 20 * kMillisecond;
-constexpr size_t kMaxListedNodeCount = 10;
+// Every publisher that reaches a replica sends it a request within this time.
+constexpr Duration kMaxPublisherInterval = 6 * kSecond;
 constexpr Duration kMaxNormalRepairLag = kMinute;
 // Longer than a reboot, because replacing a node copies all its shards.
 constexpr Duration kLostNodeTimeout = 10 * kMinute;
@@ -28,7 +31,11 @@ constexpr Duration kDecommissionedNodeTimeout = 30 * kSecond;
 }  // namespace
 
 Task<> Replication::follow_peers() {
-  verification_.emplace(context_, replica_.get_write_mark(), replica_.get_unverified_mark());
+  pb::WitnessState witnesses = co_await witnesses_.load_state();
+  verification_.emplace(context_, replica_.get_write_mark(), replica_.get_unverified_mark(), std::move(witnesses));
+  verification_start_time_ = context_.loop.get_monotonic_time();
+  replica_.set_mark_confirmer([this] { return witnesses_.confirm_marks(); });
+  if (!context_.is_standalone) context_.loop.spawn_task(witnesses_.maintain_witnesses());
   context_.loop.spawn_task(verify_disk());
   context_.loop.spawn_task(deletion_replay_.collect_entries());
   context_.loop.spawn_task(replay_deletion_log());
@@ -81,6 +88,7 @@ Task<> Replication::exchange_states(std::string name, Peer& peer) {
       record_write_mark(context_, name, *state);
       replica_.update_layout(state->shard_map());
       peer.state = *std::move(state);
+      peer.has_answered = true;
       peer.last_contact_time = context_.loop.get_monotonic_time();
       adopt_retention_horizon();
     } else {
@@ -143,6 +151,19 @@ bool Replication::is_destroyed(const std::string& name) const {
   return node && node->is_destroyed();
 }
 
+// A process that has never reached the peer takes over the verdict of an older one. Otherwise each restart of
+// any index node would delay the replacement.
+bool Replication::is_lost(const std::string& name, const Peer& peer) const {
+  const Duration silence = context_.loop.get_monotonic_time() - peer.last_contact_time;
+  if (peer.state || silence <= kDecommissionedNodeTimeout) return false;
+  const auto reports_loss = [&](const auto& entry) {
+    return entry.second.state && std::ranges::count(entry.second.state->lost_nodes(), name) != 0;
+  };
+  if (is_decommissioned(name)) return true;
+  return !is_in_maintenance(context_, name) &&
+         (silence > kLostNodeTimeout || (!peer.has_answered && std::ranges::any_of(peers_, reports_loss)));
+}
+
 void Replication::update_move_state() {
   const std::shared_ptr<const ShardLayout> layout = replica_.get_layout();
   QuorumCounter sources(*layout);
@@ -151,11 +172,8 @@ void Replication::update_move_state() {
   for (const auto& [name, peer] : peers_) {
     sources.add_replica(peer.repair.get_copied_shards() & layout->get_staying_shards(name));
     if (peer.state) awaited_shards |= peer.state->current_shards() & ~peer.repair.get_copied_shards();
-    const Duration timeout = is_decommissioned(name) ? kDecommissionedNodeTimeout : kLostNodeTimeout;
-    if ((layout->get_shards(name) | layout->get_incoming_shards(name)) && !peer.state &&
-        context_.loop.get_monotonic_time() > peer.last_contact_time + timeout) {
+    if ((layout->get_shards(name) | layout->get_incoming_shards(name)) && is_lost(name, peer))
       lost_nodes.push_back(name);
-    }
   }
   replica_.set_copied_shards(sources.get_quorum_shards() & ~awaited_shards);
   const ShardMask own_shards = layout->get_shards(context_.name) | layout->get_incoming_shards(context_.name);
@@ -177,9 +195,9 @@ Task<> Replication::verify_disk() {
   // Only the witnesses can tell a new replica from one that has lost its disk, or a standalone node's
   // index from an earlier copy.
   while (context_.is_standalone || replica_.get_progress().initialized_shards() == 0) {
-    co_await verification_->query_witnesses();
+    co_await verification_->query_nodes();
     // A standalone node is its only witness, and answers only after it has read its marks.
-    if (!context_.is_standalone || verification_->list_missing_witnesses().empty()) break;
+    if (!context_.is_standalone || verification_->has_answer(context_.name)) break;
     co_await sleep_for(context_.loop, kOwnWitnessRetryDelay);
   }
   has_queried_witnesses_ = true;
@@ -188,7 +206,7 @@ Task<> Replication::verify_disk() {
     co_await sleep_for(context_.loop, kWitnessRetryDelay);
     if (!replica_.has_unverified_shards()) co_return;
     if (std::ranges::any_of(peers_, [](const auto& entry) { return !entry.second.state; }))
-      co_await verification_->query_witnesses();
+      co_await verification_->query_nodes();
   }
 }
 
@@ -231,7 +249,7 @@ bool Replication::has_caught_up(size_t shard, const pb::ShardReplicas& replicas)
   }
   if (unreachable_nodes.size() > 1) return false;
   if (!was_current) return has_current_peer && has_copied_from_predecessor(shard_bit);
-  return is_disk_latest(unreachable_nodes.front());
+  return is_disk_latest(replicas, unreachable_nodes.front());
 }
 
 // The local replica is first.
@@ -373,14 +391,18 @@ bool Replication::has_copied_from_predecessor(ShardMask shard) const {
          });
 }
 
-// A write that only this replica and `unreachable_node` have is known to a third node, which can be any.
-bool Replication::is_disk_latest(const std::string& unreachable_node) const {
+// A write that only this replica and `unreachable_node` have is known to its witnesses or to its publisher.
+// The other peer knows of witnesses that were replaced without their quorum.
+bool Replication::is_disk_latest(const pb::ShardReplicas& replicas, const std::string& unreachable_node) const {
   if (verification_->is_refuted()) return false;
   if (replica_.matches_resident_mark()) return true;
-  if (!std::ranges::all_of(verification_->list_missing_witnesses(),
-                           [&](const std::string& name) { return name == unreachable_node; }))
-    return false;
-  return verification_->is_confirmed() && requires_witnesses(*context_.membership.get_view());
+  const auto has_answer = [&](const std::string& name) {
+    return name == context_.name || name == unreachable_node || verification_->has_answer(name) ||
+           is_decommissioned(name);
+  };
+  return verification_->has_witness_quorum() && std::ranges::all_of(replicas.nodes(), has_answer) &&
+         context_.loop.get_monotonic_time() >= verification_start_time_ + kMaxPublisherInterval &&
+         requires_witnesses(*context_.membership.get_view());
 }
 
 // A replica that has caught up has every write from before its comparisons. The time is synced with
@@ -404,6 +426,7 @@ void Replication::update_shard_states() {
   checked_shards_ &= replica_.get_assigned_shards() & ~replica_.get_current_shards();
   compared_shards_ &= replica_.is_salvaging() ? 0 : replica_.get_assigned_shards();
   if (layout->map.epoch() == 0 || replica_.is_salvaging()) return;
+  if (replica_.has_unverified_shards()) verification_->add_known_mark(replica_.get_known_mark());
   for (size_t shard = 0; shard < kShardCount; ++shard) {
     const ShardMask pending =
         get_shard_bit(shard) & replica_.get_assigned_shards() & ~replica_.get_current_shards();
@@ -483,10 +506,9 @@ std::string Replication::describe_catch_up(int shard_count) const {
       message += fmt::format("; {} may have writes that it lacks, and does not answer", name);
   }
   if (verification_ && replica_.has_unverified_shards() && !verification_->is_refuted()) {
-    std::vector<std::string> witnesses = verification_->list_missing_witnesses();
-    witnesses.resize(std::min(witnesses.size(), kMaxListedNodeCount));
-    if (verification_->is_confirmed() && witnesses.size() > 1)
-      message += fmt::format("; its disk cannot be verified without {}", fmt::join(witnesses, ", "));
+    const std::set<std::string> witnesses = verification_->list_missing_witnesses();
+    if (!witnesses.empty() && !verification_->has_witness_quorum())
+      message += fmt::format("; its disk cannot be verified without some of {}", fmt::join(witnesses, ", "));
   }
   return message;
 }
@@ -538,7 +560,7 @@ void Replication::report_status(pb::NodeStatus& status) const {
     if (!(layout->get_shards(name) & replica_.get_assigned_shards())) continue;
     const Duration peer_lag = context_.loop.get_monotonic_time() - peer.repair.get_last_round_time();
     lag = std::max(lag, peer_lag);
-    if (peer_lag > kMaxNormalRepairLag) {
+    if (peer_lag > kMaxNormalRepairLag && !is_in_maintenance(context_, name)) {
       raise_alert(
           status, "index_replica_stale",
           fmt::format("the index replica has not been compared with {} for {} s", name, peer_lag / kSecond));

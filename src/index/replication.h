@@ -1,10 +1,11 @@
 #pragma once
 
 #include "index/deletion_replay.h"
+#include "index/disk_verification.h"
 #include "index/peer_repair.h"
 #include "index/rollback_check.h"
 #include "index/shard_planner.h"
-#include "index/write_marks.h"
+#include "index/witness_group.h"
 
 namespace callcap {
 
@@ -13,7 +14,7 @@ namespace callcap {
 class Replication {
  public:
   Replication(NodeContext& context, Replica& replica)
-      : context_(context), replica_(replica), deletion_replay_(context, replica) {}
+      : context_(context), replica_(replica), deletion_replay_(context, replica), witnesses_(context, replica) {}
 
   // Requires an open replica. Never returns.
   Task<> follow_peers();
@@ -27,6 +28,7 @@ class Replication {
     PeerRepair repair;
     std::optional<pb::ReplicaState> state;  // Absent if the last request failed.
     Timestamp last_contact_time = 0;        // Monotonic. Initially when this process first tried.
+    bool has_answered = false;
   };
 
   Task<> exchange_states(std::string name, Peer& peer);
@@ -37,6 +39,7 @@ class Replication {
   bool is_decommissioned(const std::string& name) const;
   bool is_destroyed(const std::string& name) const;
   void adopt_retention_horizon();
+  bool is_lost(const std::string& name, const Peer& peer) const;
   void update_move_state();
   void update_recoveries();
   Task<> verify_disk();
@@ -54,7 +57,7 @@ class Replication {
   Task<> record_previous_index_loss();
   Task<> record_losses();
   bool has_copied_from_predecessor(ShardMask shard) const;
-  bool is_disk_latest(const std::string& unreachable_node) const;
+  bool is_disk_latest(const pb::ShardReplicas& replicas, const std::string& unreachable_node) const;
   std::string describe_catch_up(int shard_count) const;
   void initialize_complete_time(size_t shard);
   void update_shard_states();
@@ -63,8 +66,10 @@ class Replication {
   NodeContext& context_;
   Replica& replica_;
   DeletionReplay deletion_replay_;
+  WitnessGroup witnesses_;
   std::map<std::string, Peer> peers_;
   std::optional<DiskVerification> verification_;  // Set once the replica is open.
+  Timestamp verification_start_time_ = 0;  // Monotonic.
   // The shards that have caught up except for record_losses, with the monotonic time since when.
   std::map<size_t, Timestamp> loss_detection_times_;
   bool has_queried_witnesses_ = false;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "index/row_losses.h"
+#include "index/witness_choice.h"
 #include "index/write_marks.h"
 
 namespace callcap {
@@ -98,11 +99,8 @@ Task<Status> RollbackCheck::update_file() {
 }
 
 std::vector<std::string> RollbackCheck::list_missing_witnesses() const {
-  std::vector<std::string> witnesses;
-  for (const auto view = context_.membership.get_view(); const pb::NodeInfo& node : view->get_nodes()) {
-    if (!node.is_decommissioned() && !answered_witnesses_.contains(node.name()))
-      witnesses.push_back(node.name());
-  }
+  std::vector<std::string> witnesses = list_observers_and_index_nodes(*context_.membership.get_view());
+  std::erase_if(witnesses, [this](const std::string& name) { return answered_witnesses_.contains(name); });
   return witnesses;
 }
 
@@ -113,7 +111,9 @@ void RollbackCheck::add_witnessed_marks(const pb::WriteMarks& marks) {
 }
 
 Task<Status> RollbackCheck::run_round() {
-  const std::vector<std::string> witnesses = list_missing_witnesses();
+  std::vector<std::string> witnesses = list_missing_witnesses();
+  if (!answered_witnesses_.empty())
+    std::erase_if(witnesses, [this](const std::string& name) { return context_.peers.is_suspected(name); });
   const auto responses = co_await read_write_marks(context_, witnesses);
   for (size_t index = 0; index < witnesses.size(); ++index) {
     if (!responses[index].ok()) continue;

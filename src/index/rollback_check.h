@@ -17,7 +17,7 @@ struct ReplicaDisk {
 // True if an earlier copy of one of `disks`, which are all those of `shard`, would mean lost writes.
 bool may_hide_rollback(size_t shard, std::span<const ReplicaDisk> disks);
 
-// Replicas that return on earlier disks agree with each other, so only the witnesses know that rows are lost.
+// Replicas that return on earlier disks agree with each other, so only other nodes know that rows are lost.
 // Used on the event loop only.
 class RollbackCheck {
  public:
@@ -27,12 +27,12 @@ class RollbackCheck {
   RollbackCheck(NodeContext& context, Replica& replica, std::string path,
                 const pb::PendingRollbackCheck& saved);
 
-  // Asks each node that has not answered yet, and writes the loss rows that the answers so far require.
+  // Asks each observer and index node that has not answered yet, and writes the loss rows that the answers so far require.
   Task<Status> run_round();
   // Saves an incomplete check, and removes the file of a complete one. After a restart, the replica's new
   // marks would hide the rollback.
   Task<Status> update_file();
-  // True if every node has answered or is decommissioned.
+  // True if all of them have answered.
   bool is_complete() const { return list_missing_witnesses().empty(); }
 
  private:

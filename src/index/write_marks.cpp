@@ -12,13 +12,9 @@ constexpr RpcMethod<pb::WriteMarks, pb::Empty> kStoreWriteMarks{"index.store_wri
 constexpr char kMarksPath[] = "cluster/write-marks";
 constexpr uint32_t kMarksFormatVersion = 1;
 constexpr Duration kSaveInterval = 5 * kSecond;
-// A witness that lags more than its saving and a publisher's interval explain was not observing the replica.
-constexpr Duration kMaxWitnessLag = kSaveInterval + 7 * kSecond;
 // A sniffer receives a new mark more often, unless it or the replica is down.
 constexpr Duration kMaxMarkInterval = 7 * kSecond;
 constexpr Duration kWitnessTimeout = 3 * kSecond;
-// After this time without an answer, a further witness is asked too.
-constexpr Duration kHedgeDelay = 50 * kMillisecond;
 
 // Of the unverified marks after the verified one, only the earliest matters.
 void merge_marks(NodeContext::WriteMarks& known, Timestamp mark, Timestamp unverified_mark) {
@@ -78,32 +74,16 @@ class MarkFile {
   std::map<std::string, NodeContext::WriteMarks> saved_marks_;
 };
 
-Task<ShardMask> get_witnessed_shards(Task<StatusOr<pb::Empty>> request, ShardMask shards) {
-  co_return (co_await request).ok() ? shards : 0;
-}
-
 }  // namespace
-
-std::vector<std::string> rank_witnesses(const NodeContext& context) {
-  const std::shared_ptr<const ClusterView> view = context.membership.get_view();
-  const pb::NodeInfo* own = view->find_node(context.name);
-  std::multimap<std::tuple<bool, bool, size_t, bool>, std::string> ranked;
-  std::map<std::tuple<bool, std::string_view, std::string_view>, size_t> counts_by_domain;
-  for (const pb::NodeInfo& node : view->get_nodes()) {
-    if (node.is_decommissioned()) continue;
-    const bool is_suspected = context.peers.is_suspected(node.name());
-    const size_t turn = counts_by_domain[{is_suspected, node.site(), node.failure_domain()}]++;
-    ranked.emplace(
-        std::tuple(node.name() != context.name, is_suspected, turn, own && node.site() != own->site()),
-        node.name());
-  }
-  std::vector<std::string> names;
-  for (auto& [rank, name] : ranked) names.push_back(std::move(name));
-  return names;
-}
 
 void record_write_mark(NodeContext& context, const std::string& replica, const pb::ReplicaState& state) {
   merge_marks(context.replica_write_marks[replica], state.write_mark(), state.unverified_mark());
+}
+
+Timestamp get_known_write_mark(const NodeContext& context, const std::string& replica) {
+  const auto entry = context.replica_write_marks.find(replica);
+  if (entry == context.replica_write_marks.end()) return 0;
+  return std::max(entry->second.mark, entry->second.unverified_mark);
 }
 
 Task<> serve_write_marks(NodeContext& context) {
@@ -133,62 +113,22 @@ Task<> serve_write_marks(NodeContext& context) {
 }
 
 Task<std::vector<StatusOr<pb::WriteMarks>>> read_write_marks(NodeContext& context,
-                                                             const std::vector<std::string>& witnesses) {
+                                                             const std::vector<std::string>& nodes) {
   std::vector<Task<StatusOr<pb::WriteMarks>>> requests;
-  requests.reserve(witnesses.size());
-  for (const std::string& node : witnesses)
+  requests.reserve(nodes.size());
+  for (const std::string& node : nodes)
     requests.push_back(context.peers.call_rpc(node, kGetWriteMarks, {}, kSecond));
   co_return co_await wait_for_all(context.loop, std::move(requests));
 }
 
-bool requires_witnesses(const ClusterView& view) {
-  std::map<std::string_view, int> domain_sizes;
-  int node_count = 0;
-  int max_domain_size = 0;
-  for (const pb::NodeInfo& node : view.get_nodes()) {
-    if (node.is_decommissioned()) continue;
-    max_domain_size = std::max(max_domain_size, ++domain_sizes[node.failure_domain()]);
-    ++node_count;
-  }
-  return node_count - max_domain_size >= 3;
-}
-
-Task<ShardMask> store_write_marks(NodeContext& context, ShardLayout::NodeShards holders, ShardMask shards) {
-  const pb::WriteMarks marks = make_message(context);
-  const Timestamp deadline = context.loop.get_monotonic_time() + kWitnessTimeout;
-  TaskGroup<ShardMask> requests(context.loop);
-  for (const std::string& node : rank_witnesses(context)) {
-    if (shards == 0 || context.loop.get_monotonic_time() >= deadline) break;
-    if (!(shards & ~holders[node])) continue;
-    requests.add_task(get_witnessed_shards(
-        context.peers.call_rpc(node, kStoreWriteMarks, marks, kWitnessTimeout), ~holders[node]));
-    shards &= ~(co_await requests.take_next(kHedgeDelay)).value_or(0);
-  }
-  while (shards != 0 && requests.get_pending_count() > 0) shards &= ~*co_await requests.take_next();
-  co_return shards;
-}
-
-std::vector<std::string> DiskVerification::list_missing_witnesses() const {
-  std::vector<std::string> witnesses = rank_witnesses(context_);
-  std::erase_if(witnesses, [&](const std::string& name) {
-    // A standalone node's own marks outlive the loss of its index directory.
-    return (name == context_.name && !context_.is_standalone) || answered_witnesses_.contains(name);
-  });
-  return witnesses;
-}
-
-Task<> DiskVerification::query_witnesses() {
-  const std::vector<std::string> witnesses = list_missing_witnesses();
-  auto responses = co_await read_write_marks(context_, witnesses);
-  for (size_t index = 0; index < witnesses.size(); ++index) {
-    if (!responses[index].ok()) continue;
-    answered_witnesses_.insert(witnesses[index]);
-    const Timestamp mark = (*responses[index]->mutable_marks())[context_.name];
-    const Timestamp unverified_mark = (*responses[index]->mutable_unverified_marks())[context_.name];
-    is_refuted_ |=
-        mark > write_mark_ || (unverified_mark > write_mark_ && unverified_mark != unverified_mark_);
-    is_confirmed_ |= mark != 0 && mark >= write_mark_ - kMaxWitnessLag;
-  }
+Task<Status> store_write_marks(NodeContext& context, std::string witness, const pb::ReplicaState& state,
+                               bool is_verified) {
+  pb::WriteMarks marks;
+  (*marks.mutable_marks())[context.name] = state.write_mark();
+  if (is_verified) (*marks.mutable_marks())[make_witnessed_mark_key(context.name)] = state.write_mark();
+  if (state.unverified_mark() != 0) (*marks.mutable_unverified_marks())[context.name] = state.unverified_mark();
+  co_return (co_await context.peers.call_rpc(std::move(witness), kStoreWriteMarks, marks, kWitnessTimeout))
+      .status();
 }
 
 }  // namespace callcap

@@ -1,3 +1,4 @@
+#include "index/disk_verification.h"
 #include "index/quorum_client.h"
 #include "index/row.h"
 #include "index/rpc_methods.h"
@@ -329,7 +330,7 @@ TEST_F(ReplicationTest, OldDiskIsRefusedAfterItServedOnlySomeOfItsShards) {
   const auto is_refuted = [&] {
     record_write_mark(get_node("proxy").get_context(), "index1", state);
     DiskVerification verification(context, state.write_mark(), state.unverified_mark());
-    context.loop.spawn_task(verification.query_witnesses());
+    context.loop.spawn_task(verification.query_nodes());
     cluster->run_for(2 * kSecond);
     return verification.is_refuted();
   };
