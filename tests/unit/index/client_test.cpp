@@ -180,7 +180,10 @@ TEST_F(ClientTest, RetentionRemovesAllButKeptCalls) {
     EXPECT_EQ(list_keys(node, "s").size(), 5u);
     EXPECT_THAT(list_keys(node, "x"), IsEmpty());
     EXPECT_EQ(get_node(node).get_disk().list_files("deletions").value().size(), 1u);
-    EXPECT_LE(get_node(node).get_disk().get_file_sizes().size(), 5u);
+    auto file_sizes = get_node(node).get_disk().get_file_sizes();
+    EXPECT_LT(file_sizes.at("index/witnesses"), 200u);
+    file_sizes.erase("index/witnesses");
+    EXPECT_LE(file_sizes.size(), 5u);
   }
   get_node("index3").kill_process();
   EXPECT_EQ(find_call("call3-b2b").revision(), kept.revision());
