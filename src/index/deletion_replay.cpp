@@ -42,7 +42,8 @@ Task<> DeletionReplay::collect_entries() {
 // Most logs are equal, so their digests decide which ones to read. Fails only without this node's own log.
 Task<Status> DeletionReplay::query_witnesses() {
   std::vector<pb::NodeInfo> witnesses;
-  for (const auto view = context_.membership.get_view(); const std::string& name : list_observers_and_index_nodes(*view)) {
+  for (const auto view = context_.membership.get_view();
+       const std::string& name : list_observers_and_index_nodes(*view)) {
     if (name != context_.name && !answered_witnesses_.contains(name) &&
         !(has_queried_witnesses_ && context_.peers.is_suspected(name)))
       witnesses.push_back(*view->find_node(name));

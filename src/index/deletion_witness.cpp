@@ -36,7 +36,8 @@ std::vector<std::string> list_sources(const NodeContext& context) {
 }
 
 bool is_log_holder(const NodeContext& context) {
-  return std::ranges::count(list_observers_and_index_nodes(*context.membership.get_view()), context.name) != 0;
+  return std::ranges::count(list_observers_and_index_nodes(*context.membership.get_view()), context.name) !=
+         0;
 }
 
 Task<> poll_index_nodes(NodeContext& context, DeletionLog& log) {

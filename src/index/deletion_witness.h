@@ -4,8 +4,8 @@
 #include "index/shard_layout.h"
 #include "proto/deletion_log.pb.h"
 
-// Replicates the deletion log. A writer stores an entry on a few nodes, and the other observers and index nodes poll
-// the index nodes.
+// Replicates the deletion log. A writer stores an entry on a few nodes, and the other observers and index
+// nodes poll the index nodes.
 namespace callcap {
 
 inline constexpr RpcMethod<pb::ReadDeletionLogRequest, pb::DeletionLogPage> kReadDeletionLog{

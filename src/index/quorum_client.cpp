@@ -236,7 +236,8 @@ Task<ShardFailures> QuorumClient::write_rows(std::vector<pb::Row> rows, ShardMas
   for (const pb::Row& row : rows) shards |= get_target_shards(row.key(), coverage_shards);
   auto answers = co_await send_rows(rows, shards, /*awaits_witnesses=*/false);
   // The rows are sent again, because a replica can have restarted on an earlier disk since it answered.
-  if (const ShardMask unwitnessed = co_await find_unwitnessed_shards(answers, shards & ~answers.failures.shards)) {
+  if (const ShardMask unwitnessed =
+          co_await find_unwitnessed_shards(answers, shards & ~answers.failures.shards)) {
     const auto witnessed = co_await send_rows(rows, unwitnessed, /*awaits_witnesses=*/true);
     answers.failures.add_failures(witnessed.failures);
   }
@@ -274,7 +275,8 @@ Task<ShardMask> QuorumClient::find_unwitnessed_shards(Answers<pb::WriteRowsRespo
     }
     if (incomplete_shards == 0 || !are_witnesses_required()) co_return 0;
     const auto next = co_await answers.requests.take_next(
-        is_answer_expected ? start + round_trip + kLastReplicaTimeout - context_.loop.get_monotonic_time() : 0);
+        is_answer_expected ? start + round_trip + kLastReplicaTimeout - context_.loop.get_monotonic_time()
+                           : 0);
     if (!next) co_return incomplete_shards;
     if (next->second.ok()) answers.answering_nodes[next->first] = answers.layout->get_shards(next->first);
   }

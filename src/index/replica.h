@@ -35,8 +35,11 @@ class Replica {
   bool matches_resident_mark() const { return matches_resident_mark_; }
   // The greatest WriteRowsRequest.known_write_mark, other than this process's unverified mark.
   Timestamp get_known_mark() const { return known_mark_; }
-  // A write with WriteRowsRequest.awaits_witnesses waits for `confirm_marks`. Set it before a shard is current.
-  void set_mark_confirmer(std::function<Task<Status>()> confirm_marks) { confirm_marks_ = std::move(confirm_marks); }
+  // A write with WriteRowsRequest.awaits_witnesses waits for `confirm_marks`. Set it before a shard is
+  // current.
+  void set_mark_confirmer(std::function<Task<Status>()> confirm_marks) {
+    confirm_marks_ = std::move(confirm_marks);
+  }
   // The data of `shards` is removed unless they are assigned or moving to this node.
   void set_removable_shards(ShardMask shards) { removable_shards_ = shards; }
   // Rows of these shards can disappear, so repair must not compare them.

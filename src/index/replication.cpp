@@ -32,7 +32,8 @@ constexpr Duration kDecommissionedNodeTimeout = 30 * kSecond;
 
 Task<> Replication::follow_peers() {
   pb::WitnessState witnesses = co_await witnesses_.load_state();
-  verification_.emplace(context_, replica_.get_write_mark(), replica_.get_unverified_mark(), std::move(witnesses));
+  verification_.emplace(context_, replica_.get_write_mark(), replica_.get_unverified_mark(),
+                        std::move(witnesses));
   verification_start_time_ = context_.loop.get_monotonic_time();
   replica_.set_mark_confirmer([this] { return witnesses_.confirm_marks(); });
   if (!context_.is_standalone) context_.loop.spawn_task(witnesses_.maintain_witnesses());
@@ -393,7 +394,8 @@ bool Replication::has_copied_from_predecessor(ShardMask shard) const {
 
 // A write that only this replica and `unreachable_node` have is known to its witnesses or to its publisher.
 // The other peer knows of witnesses that were replaced without their quorum.
-bool Replication::is_disk_latest(const pb::ShardReplicas& replicas, const std::string& unreachable_node) const {
+bool Replication::is_disk_latest(const pb::ShardReplicas& replicas,
+                                 const std::string& unreachable_node) const {
   if (verification_->is_refuted()) return false;
   if (replica_.matches_resident_mark()) return true;
   const auto has_answer = [&](const std::string& name) {

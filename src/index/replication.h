@@ -14,7 +14,10 @@ namespace callcap {
 class Replication {
  public:
   Replication(NodeContext& context, Replica& replica)
-      : context_(context), replica_(replica), deletion_replay_(context, replica), witnesses_(context, replica) {}
+      : context_(context),
+        replica_(replica),
+        deletion_replay_(context, replica),
+        witnesses_(context, replica) {}
 
   // Requires an open replica. Never returns.
   Task<> follow_peers();
@@ -69,7 +72,7 @@ class Replication {
   WitnessGroup witnesses_;
   std::map<std::string, Peer> peers_;
   std::optional<DiskVerification> verification_;  // Set once the replica is open.
-  Timestamp verification_start_time_ = 0;  // Monotonic.
+  Timestamp verification_start_time_ = 0;         // Monotonic.
   // The shards that have caught up except for record_losses, with the monotonic time since when.
   std::map<size_t, Timestamp> loss_detection_times_;
   bool has_queried_witnesses_ = false;

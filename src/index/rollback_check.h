@@ -27,7 +27,8 @@ class RollbackCheck {
   RollbackCheck(NodeContext& context, Replica& replica, std::string path,
                 const pb::PendingRollbackCheck& saved);
 
-  // Asks each observer and index node that has not answered yet, and writes the loss rows that the answers so far require.
+  // Asks each observer and index node that has not answered yet, and writes the loss rows that the answers so
+  // far require.
   Task<Status> run_round();
   // Saves an incomplete check, and removes the file of a complete one. After a restart, the replica's new
   // marks would hide the rollback.

@@ -10,8 +10,8 @@ namespace callcap {
 // acknowledged then needs their witnesses.
 bool requires_witnesses(const ClusterView& view);
 
-// Returns the other members in the order in which they become witnesses of `replica`: those of its site first,
-// so that it depends on no other site, with the failure domains taking turns.
+// Returns the other members in the order in which they become witnesses of `replica`: those of its site
+// first, so that it depends on no other site, with the failure domains taking turns.
 std::vector<std::string> rank_witnesses(const ClusterView& view, const std::string& replica);
 
 // Returns how many of `witnesses` must save a mark of `replica`. It is at most half of them and, where

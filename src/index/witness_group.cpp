@@ -129,13 +129,16 @@ Task<> WitnessGroup::maintain_witnesses() {
       const Choice choice = choose_witnesses();
       start_round(choice.failed_nodes);
       const uint64_t round = start_round(choice.witnesses);
-      const auto has_all_answers = [&] { return count_stored(choice.witnesses, round) == choice.witnesses.size(); };
+      const auto has_all_answers = [&] {
+        return count_stored(choice.witnesses, round) == choice.witnesses.size();
+      };
       is_steady = choice.witnesses == list_nodes(current_);
       is_steady &= co_await changed_.wait_until(has_all_answers, kSecond);
       // The first set does not wait for a node that is down, because writes need it.
       std::vector<std::string> witnesses = choice.witnesses;
       const bool is_first = current_.nodes().empty();
-      if (is_first) std::erase_if(witnesses, [&](const auto& name) { return count_stored({name}, round) == 0; });
+      if (is_first)
+        std::erase_if(witnesses, [&](const auto& name) { return count_stored({name}, round) == 0; });
       if (witnesses != list_nodes(current_) && count_stored(witnesses, round) == witnesses.size() &&
           witnesses.size() >= (is_first ? kMinFirstCount : kMinReplacementCount))
         co_await replace_witnesses(std::move(witnesses));

@@ -126,7 +126,8 @@ Task<Status> store_write_marks(NodeContext& context, std::string witness, const 
   pb::WriteMarks marks;
   (*marks.mutable_marks())[context.name] = state.write_mark();
   if (is_verified) (*marks.mutable_marks())[make_witnessed_mark_key(context.name)] = state.write_mark();
-  if (state.unverified_mark() != 0) (*marks.mutable_unverified_marks())[context.name] = state.unverified_mark();
+  if (state.unverified_mark() != 0)
+    (*marks.mutable_unverified_marks())[context.name] = state.unverified_mark();
   co_return (co_await context.peers.call_rpc(std::move(witness), kStoreWriteMarks, marks, kWitnessTimeout))
       .status();
 }

@@ -138,7 +138,8 @@ TEST_F(FixedWitnessTest, WitnessWithAnEmptyDiskVouchesForNoOldDisk) {
   set_partition(isolated_nodes, true);
   const SimulatedDisk::Snapshot old_disk = get_node("index2").get_disk().take_snapshot();
   SimulatedNode& writer = get_node("index1");
-  ASSERT_EQ(writer.run_task(make_index_client(writer.get_context())->delete_call(manifest)), absl::OkStatus());
+  ASSERT_EQ(writer.run_task(make_index_client(writer.get_context())->delete_call(manifest)),
+            absl::OkStatus());
   writer.lose_power();
   restart_with_disk("relay", {});
   restart_with_disk("index2", old_disk);
@@ -179,7 +180,8 @@ TEST_F(FixedWitnessTest, WritesContinueWithoutTheLargerOfTwoSites) {
 TEST_F(FixedWitnessTest, RequestsForMarksAndDeletionsDoNotGrowWithTheFleet) {
   const auto count_requests = [this](int node_count) {
     start_fleet(node_count - 6);
-    for (int index = 0; index < node_count - 6; index += 50) get_node("node" + std::to_string(index)).lose_power();
+    for (int index = 0; index < node_count - 6; index += 50)
+      get_node("node" + std::to_string(index)).lose_power();
     publish_calls("call", 20);
     cluster->run_for(kMinute);
     cluster->get_links().request_counts.clear();
@@ -189,7 +191,8 @@ TEST_F(FixedWitnessTest, RequestsForMarksAndDeletionsDoNotGrowWithTheFleet) {
     reboot_node("index2");
     cluster->run_for(20 * kSecond);
     for (int index = 0; index < 20; ++index)
-      EXPECT_EQ(run_task(get_client().delete_call(find_call("call" + std::to_string(index)))), absl::OkStatus());
+      EXPECT_EQ(run_task(get_client().delete_call(find_call("call" + std::to_string(index)))),
+                absl::OkStatus());
     cluster->run_for(2 * kMinute);
     return cluster->get_links().request_counts;
   };
@@ -250,7 +253,8 @@ TEST_P(WitnessFaultTest, RebootedReplicaCountsExactlyIfItsDiskIsTheLatest) {
     const auto [lagging, dead, rebooted] = std::tie(replicas[0], replicas[1], replicas[2]);
     const int64_t fault = cluster->generate_uniform(0, 2);
     const int64_t disk_kind = cluster->generate_uniform(kLatest, kEmpty);
-    SCOPED_TRACE(testing::Message() << "version " << version << ", fault " << fault << ", disk " << disk_kind);
+    SCOPED_TRACE(testing::Message() << "version " << version << ", fault " << fault << ", disk "
+                                    << disk_kind);
     if (fault == 0) get_node(lagging).lose_power();
     get_node(lagging).set_paused(fault == 1);
     cluster->set_node_isolated(lagging, fault != 0);
@@ -268,7 +272,8 @@ TEST_P(WitnessFaultTest, RebootedReplicaCountsExactlyIfItsDiskIsTheLatest) {
     for (const std::string& name : {rebooted, lagging}) heal_node(name);
     cluster->run_for(15 * kSecond);
     const StatusOr<CatalogEntry> entry = run_task(get_client().get_entry("key"));
-    ASSERT_EQ(entry.status().code(), disk_kind == kLatest ? absl::StatusCode::kOk : absl::StatusCode::kUnavailable)
+    ASSERT_EQ(entry.status().code(),
+              disk_kind == kLatest ? absl::StatusCode::kOk : absl::StatusCode::kUnavailable)
         << entry.status();
     if (entry.ok()) EXPECT_EQ(entry->version, version);
     heal_node(dead);
