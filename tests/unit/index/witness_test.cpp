@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include "index/witness_choice.h"
 #include "unit/index/fleet_fixture.h"
 
