@@ -31,7 +31,7 @@ TEXT_PROGRAMS = {
     "width_simulation": ([], [r"(\d+) appends per stripe", r"(\d+) reads", r"rebuilds ([\d.]+) MB/s"]),
     "scale_simulation": (
         [14, "--calls-per-node=2", "--failure-seconds=70"],
-        [r" total +([\d.]+)", r"index_sealed_calls_total +(\d+)"]),
+        [r" total +([\d.]+)", r" total +[\d.]+ +([\d.]+)", r"index_sealed_calls_total +(\d+)"]),
     "fit_g711_model": ([], [r"(?m)^([0-7]\.\d+) bits per sample"]),
     "recording_sizes": ([RECORDING], [r"(\d+) bytes"]),
     "hook_benchmark": ([], [r"(\d+) frames per method"]),

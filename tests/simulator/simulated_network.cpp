@@ -23,6 +23,7 @@ Task<StatusOr<Message>> SimulatedNetwork::send_request(Endpoint destination, std
   pending_responses_.emplace(request_id, response);
 
   const size_t size = request.body.size();
+  links_.byte_counts[method] += size;
   auto deliver_request = [&links = links_, client = address_, server = destination.address, request_id,
                           method = std::move(method), request = std::move(request)]() mutable {
     if (links.blocked_links.contains({client, server})) return;
@@ -63,7 +64,10 @@ Duration SimulatedNetwork::get_delivery_delay(const IpAddress& destination, size
 
 Task<> SimulatedNetwork::serve_request(uint64_t request_id, std::string method, Message request) {
   co_await sleep_for(loop_, 0);  // A paused process does not get past this.
-  send_response(request_id, co_await dispatch_request(std::move(method), std::move(request)));
+  uint64_t& byte_count = links_.byte_counts[method];
+  StatusOr<Message> response = co_await dispatch_request(std::move(method), std::move(request));
+  if (response.ok()) byte_count += response->body.size();
+  send_response(request_id, std::move(response));
 }
 
 void SimulatedNetwork::send_response(uint64_t request_id, StatusOr<Message> response) {
