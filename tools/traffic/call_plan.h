@@ -65,6 +65,7 @@ struct CallBuilder {
   // Has the SSRC, first sequence number and first timestamp with which the caller continues its previous
   // call.
   std::optional<MediaSource> continued_source;
+  int relay_controller = outline.edge_proxy;  // The node index of the sender of the next relay command.
 
   bool has_feature(Feature feature) const { return outline.has_feature(feature); }
   // These return the socket of a node in the address family of the call.

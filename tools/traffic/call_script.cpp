@@ -30,7 +30,7 @@ CallScript::CallScript(CallBuilder& builder)
                   .socket = initial_media_.caller_target,
                   .relay_socket = initial_media_.relay_core,
                   .is_from_caller = true},
-      attempt_(make_attempt(build_route(builder, call_.call_id_seed), 0)) {
+      attempt_(make_attempt(build_route(builder, call_.call_id_seed, call_.edge_proxy), 0)) {
   builder.plan.caller_number =
       fmt::format("+1555{:04}{:03}", call_.customer_index, builder.random.draw_integer(0, 1000));
   builder.plan.callee_number = fmt::format("+4420{:08}", builder.random.draw_integer(0, 100'000'000));
@@ -130,7 +130,8 @@ Microseconds CallScript::transfer_call(Microseconds time) {
              .arrival;
   const Microseconds invite_time = replaced.send_response(refer, 202, time).arrival;
 
-  attempt_.session = SipSession(builder_, build_route(builder_, builder_.random.draw_bits()));
+  const int edge_proxy = call_.has_feature(kTransferViaOtherProxy) ? call_.second_proxy : call_.edge_proxy;
+  attempt_.session = SipSession(builder_, build_route(builder_, builder_.random.draw_bits(), edge_proxy));
   attempt_.source_generation += 2;
   for (SessionDescription* sdp : {&caller_sdp_, &attempt_.gateway_sdp}) {
     ++sdp->session_id;

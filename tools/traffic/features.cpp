@@ -116,6 +116,9 @@ constexpr std::array<FeatureDefinition, kFeatureCount> kDefinitions = {{
     {"asterisk_transcoding", kRelayGroup, 0},
     {"asterisk_direct_media", kRelayGroup, 0},
     {"asterisk_unlinked", kNoGroup, 0},
+    {"no_record_route", kNoGroup, 0},
+    {"outside_parent", kNoGroup, 0},
+    {"transfer_via_other_proxy", kNoGroup, 0},
 }};
 
 // From this index, a feature with the share 0 takes no random number. A seed of the default mix therefore
@@ -278,7 +281,7 @@ FeatureSet draw_features(const FeatureMix& mix, Random& random) {
 }
 
 FeatureSet resolve_conflicts(FeatureSet features, int proxy_count) {
-  if (proxy_count < 2) features.erase({kSecondProxy, kSpiral, kB2buaMediaAddress});
+  if (proxy_count < 2) features.erase({kSecondProxy, kSpiral, kB2buaMediaAddress, kTransferViaOtherProxy});
   if (features.contains_any(kAsteriskFeatures)) features.retain(kAsteriskCompatibleFeatures);
   if (features.contains(kSippEcho)) features.retain(kEchoCompatibleFeatures);
   if (!features.contains_any(kAsteriskFeatures)) features.erase({kAsteriskUnlinked});
@@ -288,6 +291,7 @@ FeatureSet resolve_conflicts(FeatureSet features, int proxy_count) {
     features.erase(rule.excluded);
     features.insert(rule.implied);
   }
+  if (!features.contains(kTransfer) || features.contains(kSecondProxy)) features.erase({kTransferViaOtherProxy});
   return features;
 }
 

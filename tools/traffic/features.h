@@ -97,6 +97,9 @@ enum class Feature : uint8_t {
   kAsteriskTranscoding,
   kAsteriskDirectMedia,
   kAsteriskUnlinked,
+  kNoRecordRoute,
+  kOutsideParent,
+  kTransferViaOtherProxy,
   kCount,
 };
 

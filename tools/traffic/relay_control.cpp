@@ -28,7 +28,7 @@ Microseconds exchange_messages(CallBuilder& builder, const std::string& request,
   if (builder.has_feature(Feature::kHiddenRelayControl))
     return time + 2 * delay + builder.draw_processing_delay();
   const int worker_index = builder.random.draw_integer(0, 8);
-  const Hop hop{builder.get_core_socket(builder.outline.edge_proxy, kFirstClientPort + worker_index),
+  const Hop hop{builder.get_core_socket(builder.relay_controller, kFirstClientPort + worker_index),
                 builder.get_core_socket(builder.outline.relay,
                                         builder.has_feature(Feature::kRtpproxy) ? kRtpproxyPort : kNgPort)};
   const std::string cookie =

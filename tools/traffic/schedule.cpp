@@ -267,7 +267,7 @@ class CallSampler {
     call.customer_index = customers_.draw_index(random_);
     call.private_host_index = call.seed % kPrivateHostCount;
     call.edge_proxy = call.second_proxy = proxies_.draw_index(random_);
-    if (call.has_feature(kSecondProxy))
+    if (call.features.contains_any({kSecondProxy, kTransferViaOtherProxy}))
       call.second_proxy = draw_other_index(call.edge_proxy, scenario_.proxy_count);
     call.relay = scenario_.proxy_count + relays_.draw_index(random_);
     const int first_gateway = scenario_.proxy_count + scenario_.relay_count;

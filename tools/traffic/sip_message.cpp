@@ -53,7 +53,7 @@ class MessageFormatter {
   std::string format_message() {
     add_start_line();
     add_vias();
-    if (!message_.is_hop_by_hop) add_route_set();
+    if (!message_.is_hop_by_hop && hop_.has_route_set) add_route_set();
     add_dialog_headers();
     add_capabilities();
     text_ += message_.extra_headers;

@@ -23,6 +23,8 @@ struct SipHop {
   std::string link_headers;  // Added to the initial INVITE.
   uint64_t branch_seed = 0;
   int sequence_offset = 0;  // Added to each CSeq number.
+  bool has_route_set = true;  // Without one, each element still sends its requests to its outbound proxy.
+  int edge_proxy = 0;         // The node index of the route's first proxy, which controls the relay.
 };
 
 // The hops from the caller to one gateway. The element between two hops with different Call-IDs is a B2BUA.

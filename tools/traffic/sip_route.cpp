@@ -50,19 +50,19 @@ std::string format_end_to_end_headers(CallBuilder& builder) {
                                               : "";
 }
 
-std::vector<Hop> list_hops(const CallBuilder& builder) {
+std::vector<Hop> list_hops(const CallBuilder& builder, int edge_proxy) {
   const CallOutline& call = builder.outline;
   const Socket caller = get_caller_socket(call);
   std::vector<Hop> hops = {
       {call.has_feature(kNat) ? caller.with_port_offset(kNatSipPortOffset) : caller.with_port(kSipPort),
-       builder.get_access_socket(call.edge_proxy, kSipPort)}};
-  Socket source = builder.get_core_socket(call.edge_proxy, kSipPort);
+       builder.get_access_socket(edge_proxy, kSipPort)}};
+  Socket source = builder.get_core_socket(edge_proxy, kSipPort);
   const auto add_hop = [&](int node_index, int port) {
     hops.push_back({source, builder.get_core_socket(node_index, port)});
     source = hops.back().destination;
   };
   if (call.has_feature(kSecondProxy)) add_hop(call.second_proxy, kSipPort);
-  if (call.has_feature(kSpiral)) add_hop(call.edge_proxy, kAlternateSipPort);
+  if (call.has_feature(kSpiral)) add_hop(edge_proxy, kAlternateSipPort);
   if (call.has_asterisk()) add_hop(call.relay, kSipPort);
   add_hop(call.gateways[0], kSipPort);
   return hops;
@@ -82,17 +82,21 @@ Socket get_announced_caller_socket(const CallOutline& call) {
   return {kFirstPrivateHost + call.private_host_index, kPrivateMediaPort};
 }
 
-SipRoute build_route(CallBuilder& builder, uint64_t call_id_seed) {
+SipRoute build_route(CallBuilder& builder, uint64_t call_id_seed, int edge_proxy) {
   const CallOutline& call = builder.outline;
   const Dialog dialog{
       fmt::format("{}@customer{}.example", Random(call_id_seed).draw_hex(24), call.customer_index + 1),
       builder.random.draw_hex(12), builder.random.draw_hex(12)};
   builder.plan.call_ids.push_back(dialog.call_id);
-  const std::string link_headers = format_end_to_end_headers(builder);
+  std::string link_headers = format_end_to_end_headers(builder);
+  if (call.has_feature(kOutsideParent))
+    link_headers += fmt::format("X-CID: {}@upstream.example\r\n", builder.random.draw_hex(24));
   SipRoute route;
-  for (const Hop& hop : list_hops(builder)) {
+  for (const Hop& hop : list_hops(builder, edge_proxy)) {
     route.push_back(
         {hop, builder.scenario.hop_delay, dialog, hop.source, link_headers, builder.random.draw_bits()});
+    route.back().has_route_set = !call.has_feature(kNoRecordRoute);
+    route.back().edge_proxy = edge_proxy;
   }
   route.front().delay = call.access_delay;
   if (call.has_feature(kNat)) route.front().sent_by = get_announced_caller_socket(call).with_port(kSipPort);

@@ -45,6 +45,7 @@ Delivery SipSession::send_response(const Transaction& transaction, int status, M
 
 Microseconds SipSession::control_relay(const SipMessage& message, const MessageOptions& options,
                                        Microseconds time) {
+  builder_->relay_controller = route_[0].edge_proxy;
   Dialog dialog = route_[0].dialog;
   if (!message.transaction.is_from_caller) std::swap(dialog.from_tag, dialog.to_tag);
   if (message.transaction.is_initial && (message.status == 0 || message.status >= 300)) dialog.to_tag.clear();

@@ -77,7 +77,9 @@ TEST(TrafficModelTest, NodesAndShardsPartitionTheObservations) {
 
 TEST(TrafficModelTest, TestScenariosHaveEachFeature) {
   Scenario other = parse_scenario(read_file("tools/scenarios/b2buas_and_failures.json"));
-  other.mix[static_cast<size_t>(Feature::kAsteriskUnlinked)] = 0.5;
+  for (const Feature feature : {Feature::kAsteriskUnlinked, Feature::kNoRecordRoute, Feature::kOutsideParent,
+                                Feature::kTransfer, Feature::kTransferViaOtherProxy})
+    other.mix[static_cast<size_t>(feature)] = 0.5;
   FeatureSet features;
   for (const Scenario& scenario : {make_scenario_with_all_features(200), other}) {
     for (const CallOutline& call : schedule_calls(scenario)) features.insert(call.features);
