@@ -138,6 +138,8 @@ TEST(FailureTest, LateBindingOfDiscardedMediaGivesGap) {
   for (const double end : {20, 350}) {
     Fabric fabric;
     const Call call = make_carrier_call(1);
+    // The relay has never heard from the proxy, and cannot notice its partition.
+    fabric.move_to_site(kProxy, "far");
     fabric.get_node(kProxy).partition = get_range(0, 330);
     fabric.send_call(3, end, call, 10);
     fabric.run_until(370);
