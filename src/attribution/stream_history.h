@@ -159,12 +159,15 @@ struct StreamRange {
   Verdict verdict;
   MediaDescriptor descriptor;
   uint8_t remaining_evaluation_count = 0;  // Before it can become final, after a silent source has returned.
+  bool may_be_media = false;  // Set only while the node is isolated, and the range has no owner.
+  // When this range, or one that is evidence for it, last awaited an overdue verdict of the sending node.
+  Timestamp upstream_wait_time = 0;
 
   void serialize(auto& archive) {
     archive(start, previous_packet_time, first_prefix, start_counters, start_errors, is_continuous, is_mixed,
             origins, numbering_sources, state, next_evaluation_time, needs_request, has_sent_request,
             has_lost_evidence, follows_takeover, is_relayed, is_reported, evidence_streams, previous_owner,
-            released, verdict, descriptor, remaining_evaluation_count);
+            released, verdict, descriptor, remaining_evaluation_count, may_be_media, upstream_wait_time);
   }
 };
 

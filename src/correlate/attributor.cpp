@@ -7,6 +7,7 @@
 #include "attribution/dialog_route.h"
 #include "attribution/evidence_text.h"
 #include "attribution/hep_timing.h"
+#include "base/partition_limit.h"
 #include "correlate/translated_bindings.h"
 #include "records/conversions.h"
 #include "signaling/leg_limits.h"
@@ -39,6 +40,10 @@ constexpr Duration kSilenceTimeout = 3 * kSecond;
 constexpr uint8_t kEvaluationCountAfterSilence = 3;
 // Bounds the chains of forwarded copies that one change or one final evaluation follows.
 constexpr int kMaxHopCount = 8;
+// Lets the end of a wait reach the last range of that longest chain, if all are stale.
+constexpr Duration kUpstreamWaitMargin = (kEvaluationCountAfterSilence + 1) * kStaleIntervalCount * kEvaluationInterval;
+// Of other UDP that looks like one RTP stream.
+constexpr uint32_t kMaxChanceRtpPacketCount = 2;
 
 void set_root(Verdict& verdict, const LegId& root) {
   CallReference call = verdict.get_call();
@@ -121,18 +126,40 @@ bool is_new_owner(const EngineState& state, const IpAddress& address) {
   });
 }
 
+// T.38, ICMP errors and single RTP packets are like unrelated traffic, so they count only on a port of RTP.
+bool may_be_media(const StreamTable& streams, const Stream& stream) {
+  const StreamKind kind = stream.key.kind;
+  if (kind != StreamKind::kRtp && kind != StreamKind::kUdp && kind != StreamKind::kIcmp) return true;
+  const auto slots = streams.find_slots(stream.get_local_endpoint());
+  const auto is_rtp = [](const Stream& other) {
+    return other.key.kind == StreamKind::kRtp && other.counters.packet_count > kMaxChanceRtpPacketCount;
+  };
+  return is_rtp(stream) || std::ranges::any_of(slots.last(std::min(slots.size(), kMaxUnsharedCount)), [&](uint32_t index) { return is_rtp(streams.get_slot(index)); });
+}
+
+// A forwarded or transcoded copy, and the RTCP of a stream, get their verdict only after the stream itself.
+// Inheriting a time, and not a state, lets ranges that are evidence for each other become final.
+Timestamp find_upstream_wait_time(const EngineState& state, const StreamRange& range, bool awaits_upstream) {
+  if (awaits_upstream && state.now > range.start + kMaxProvisionalAge) return state.now;
+  Timestamp time = range.upstream_wait_time;
+  for (const StreamVersion& version : range.evidence_streams)
+    time = std::max(time, state.streams.find_stream(version.id)->find_range(range.start).upstream_wait_time);
+  return time;
+}
+
 // True if the packets of an unattributed range are worth keeping for a binding that is delayed.
 bool can_binding_arrive(const EngineState& state, const Stream& stream, const StreamRange& range,
                         Duration age) {
   if (range.remaining_evaluation_count > 0) return true;
-  if (!stream.key.has_ssrc() && range.verdict.get_kind() == Verdict::Kind::kUnknown)
-    return age < kAttributionDelay;
   // A node that has sent no binding recently is not known to be silent.
   const bool has_spare_memory = state.deferred_byte_count < state.options.memory_limit / 64;
+  const bool is_unknown = range.verdict.get_kind() == Verdict::Kind::kUnknown;
+  if (state.is_isolated() && age < kMaxPartitionDuration && (range.may_be_media || !is_unknown)) return true;
+  if (!stream.key.has_ssrc() && is_unknown) return age < kAttributionDelay;
   // A restarted engine can read its backlog before its peers deliver their bindings again.
   if (has_spare_memory && state.now < state.delayed_until + kSilenceTimeout + kAttributionDelay) return true;
   // The evaluations of the range have requested this watermark.
-  if ((has_spare_memory || !range.verdict.candidates.empty()) && age < kMaxContestedTime &&
+  if ((has_spare_memory || !range.verdict.candidates.empty()) && age < kMaxPartitionDuration &&
       state.coverage.has_silent_idle_source(range.start + kTimeTolerance))
     return true;
   if (has_spare_memory && age >= kSpeculativeAge)
@@ -608,12 +635,19 @@ bool Attributor::update_range(Stream& stream, size_t range_index, Duration age) 
   const bool is_changed = was_pending || !evaluation.verdict.has_same_owner(range.verdict);
   range.verdict.has_unknown_candidate = evaluation.verdict.has_unknown_candidate;
   if (is_changed) set_verdict(stream, range_index, evaluation);
+  // A node that is cut off can have bindings although it has never sent one here.
+  if (state_.is_isolated() && !range.verdict.is_attributed()) {
+    range.verdict.has_unknown_candidate = true;
+    range.may_be_media |= may_be_media(state_.streams, stream);
+  }
+  range.upstream_wait_time = find_upstream_wait_time(state_, range, evaluation.awaits_upstream);
   if (state_.coverage.has_silent_source(std::max(range.start, state_.now - kSilenceTimeout))) {
     range.remaining_evaluation_count = kEvaluationCountAfterSilence;
   } else if (range.remaining_evaluation_count > 0) {
     --range.remaining_evaluation_count;
   }
   const bool can_change = evaluation.awaits_upstream ||
+ (range.upstream_wait_time != 0 && state_.now < range.upstream_wait_time + kUpstreamWaitMargin) ||
                           (evaluation.is_contested &&
                            state_.now < stream.get_last_packet_time(range_index) + kMaxContestedTime) ||
                           has_undecided_origin(state_, range) ||

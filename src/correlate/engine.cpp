@@ -172,7 +172,7 @@ class Engine::Implementation : public EngineCore {
         return true;
       }
       case ControlType::kIsolation:
-        get_tracker().report_isolation();
+        report_isolation();
         return true;
       case ControlType::kResume:
         log_resumption();
@@ -233,7 +233,7 @@ void Engine::set_admission(double level, uint64_t call_limit, std::string_view r
 
 void Engine::report_isolation() {
   implementation_->log_control(ControlType::kIsolation);
-  implementation_->get_tracker().report_isolation();
+  implementation_->report_isolation();
 }
 
 void Engine::set_clock_offset(Duration offset) {

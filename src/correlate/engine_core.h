@@ -49,6 +49,10 @@ class EngineCore {
   EngineOptions& get_options() { return state_.options; }
   const Topology& get_registered_topology() const { return addresses_.get_registered_topology(); }
   LogEncoder& get_log() { return log_; }
+  void report_isolation() {
+    state_.last_isolation_time = state_.now;
+    tracker_->report_isolation();
+  }
   Tracker& get_tracker() { return *tracker_; }
   Timestamp get_time() const { return state_.now; }
 

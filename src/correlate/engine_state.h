@@ -23,6 +23,7 @@ struct EngineState {
   Timestamp now = 0;
   Timestamp last_packet_time = 0;
   Timestamp delayed_until = 0;  // The end of the last CaptureLoss::Scope::kFilterDelay.
+  Timestamp last_isolation_time = 0;  // See Engine::report_isolation.
   StreamTable streams;
   BindingTable bindings;
   PeerTable peers;
@@ -34,6 +35,8 @@ struct EngineState {
   EngineOutput output;
   std::map<std::string, pb::PeerUpdate> peer_updates;  // Not yet in `output`, by destination.
 
+  // Stays true until the nodes that were cut off have delivered their backlog.
+  bool is_isolated() const { return last_isolation_time != 0 && now < last_isolation_time + kMinute; }
   // Returns the other node that owns `address`, or null. An address that was just released and has no new
   // owner yet can still be its last owner's.
   const std::string* find_remote_owner(const IpAddress& address, Timestamp time) const;
@@ -45,7 +48,7 @@ struct EngineState {
   void add_media_item(const std::string& destination, const pb::MediaItem& item);
 
   void serialize(auto& archive) {
-    archive(now, last_packet_time, delayed_until, streams, bindings, peers, coverage, statistics);
+    archive(now, last_packet_time, delayed_until, last_isolation_time, streams, bindings, peers, coverage, statistics);
   }
 };
 

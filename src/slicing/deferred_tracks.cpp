@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/partition_limit.h"
 #include "records/conversions.h"
 #include "records/gap_reason.h"
 #include "slicing/log_format.h"
@@ -16,10 +17,10 @@ using Storage = DeferredTrack::Storage;
 
 // From the end of a slice. Its withheld packets are stored before their call can be sealed.
 constexpr Duration kMemoryRetention = 25 * kSecond;
+// A track that can belong to a call stays for up to kMaxPartitionDuration instead. Each one takes time in every
+// second, so beyond kMaxLastingTrackCount the oldest are evicted.
 constexpr Duration kMaxRetention = 5 * kMinute;
-// A contested range can be decided as late as the end of a candidate call. Each retained track takes time.
-constexpr Duration kMaxContestedRetention = 4 * kHour;
-constexpr size_t kMaxContestedTrackCount = 100'000;
+constexpr size_t kMaxLastingTrackCount = 100'000;
 // Retained packets beyond this size are stored early, so that the others fit in a checkpoint.
 constexpr size_t kMaxUnstoredSize = 16 << 20;
 // A larger track is a flood.
@@ -119,7 +120,7 @@ bool can_belong_to_call(const StreamHistory& stream, const OwnershipSummary& sum
   const bool is_media = stream.key.kind == StreamKind::kRtp
                             ? stream.counters.packet_count >= kMinUnknownRtpPacketCount
                             : stream.key.kind != StreamKind::kUdp;
-  return summary.has_candidates || (is_media && summary.has_unknown_candidate);
+  return summary.has_candidates || ((is_media || summary.may_be_media) && summary.has_unknown_candidate);
 }
 
 }  // namespace
@@ -159,17 +160,17 @@ void DeferredTracks::resolve_blocking_tracks() {
 }
 
 void DeferredTracks::resolve_retained_tracks(size_t byte_limit) {
-  const bool has_spare_capacity = retained_tracks_.size() < kMaxContestedTrackCount;
+  size_t later_count = retained_tracks_.size();
   const size_t unstored_limit = get_unstored_limit(byte_limit);
   size_t unstored_size = 0;
   for (DeferredTrack& track : std::exchange(retained_tracks_, {})) {
     const OwnershipSummary summary = summarize_ownership(get_stream(track), track.range);
     const TimeRange slice = get_slice_range(track.get_slice());
+    const bool is_lasting = --later_count < kMaxLastingTrackCount &&
+                            (track.storage != Storage::kNone || can_belong_to_call(get_stream(track), summary));
     if (track.is_part ? summarize_ownership(get_stream(track), slice).is_final() : summary.is_final()) {
       release_track(track);
-    } else if (slice.end +
-                   (has_spare_capacity && summary.has_candidates ? kMaxContestedRetention : kMaxRetention) <
-               now_) {
+    } else if (slice.end + (is_lasting ? kMaxPartitionDuration : kMaxRetention) < now_) {
       evict_track(track);
     } else {
       const bool lacks_memory = byte_count_ > byte_limit;

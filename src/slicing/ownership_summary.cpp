@@ -14,6 +14,7 @@ OwnershipSummary summarize_ownership(const StreamHistory& stream, const TimeRang
     summary.has_unattributed |= !range.verdict.is_attributed();
     summary.has_candidates |= !range.verdict.candidates.empty();
     summary.has_unknown_candidate |= range.verdict.has_unknown_candidate;
+    summary.may_be_media |= range.may_be_media;
     const Timestamp verdict_time = range.next_evaluation_time - kEvaluationInterval;
     summary.has_late_verdict |=
         verdict_time >= std::max(time_range.end, range.start + 2 * kEvaluationInterval);
@@ -28,7 +29,7 @@ OwnershipSummary summarize_ownership(const StreamHistory& stream, const TimeRang
 bool awaits_owner(const StreamHistory& stream, const TimeRange& time_range) {
   const OwnershipSummary summary = summarize_ownership(stream, time_range);
   return !summary.is_final() &&
-         (stream.key.kind != StreamKind::kUdp || summary.has_candidates || summary.has_captured);
+         (stream.key.kind != StreamKind::kUdp || summary.has_candidates || summary.has_captured || summary.may_be_media);
 }
 
 }  // namespace callcap

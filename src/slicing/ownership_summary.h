@@ -14,6 +14,7 @@ struct OwnershipSummary {
   bool has_unattributed = false;
   bool has_candidates = false;
   bool has_unknown_candidate = false;
+  bool may_be_media = false;  // See StreamRange.
   // A verdict that had to wait for evidence was reached after the time range.
   bool has_late_verdict = false;
   bool has_later_verdict = false;       // Any verdict was reached after the time range.

@@ -3,6 +3,8 @@
 #include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
+#include "base/range_set.h"
+#include "records/conversions.h"
 #include "sniffer/rpc_methods.h"
 
 namespace callcap {
@@ -20,6 +22,24 @@ constexpr Duration kIsolationTimeout = 10 * kSecond;
 bool has_only_watermark(const pb::PeerDeliveryRequest& request) {
   return request.updates_size() == 1 && request.updates(0).signaling().empty() &&
          request.updates(0).media().empty();
+}
+
+bool has_items(const pb::PeerUpdate& update) {
+  return !update.signaling().empty() || !update.media().empty() || !update.address_claims().empty() ||
+         !update.unbound_streams().empty() || !update.resumed_addresses().empty();
+}
+
+// Makes `next` state everything that the update before it does, which has no items.
+void absorb_update(const pb::QueuedPeerUpdate& previous, pb::QueuedPeerUpdate& next) {
+  next.set_batch_sequence(previous.batch_sequence());
+  pb::PeerUpdate& update = *next.mutable_update();
+  update.set_previous_watermark(previous.update().previous_watermark());
+  RangeSet losses;
+  for (const pb::PeerUpdate* source : {&previous.update(), &next.update()}) {
+    for (const pb::TimeRange& loss : source->signaling_losses()) losses.add_range(from_proto(loss));
+  }
+  update.clear_signaling_losses();
+  for (const TimeRange& loss : losses.get_ranges()) *update.add_signaling_losses() = to_proto(loss);
 }
 
 }  // namespace
@@ -54,6 +74,13 @@ void PeerOutbox::send_updates(std::vector<pb::QueuedPeerUpdate> updates) {
   for (pb::QueuedPeerUpdate& update : updates) {
     auto& [destination, channel] = *channels_.try_emplace(update.destination()).first;
     if (channel.updates.empty()) busy_channels_.emplace(destination, &channel);
+    // Otherwise the watermarks of a long partition would displace its bindings.
+    if (channel.is_retrying && channel.first_number + channel.updates.size() > std::max(channel.sent_end_number, channel.first_number) &&
+        !has_items(channel.updates.back().update())) {
+      absorb_update(channel.updates.back(), update);
+      subtract_size(channel, channel.updates.back());
+      channel.updates.pop_back();
+    }
     const size_t size = update.ByteSizeLong();
     channel.size += size;
     backlog_size_ += size;
@@ -108,8 +135,9 @@ Task<bool> PeerOutbox::send_request(Channel& channel, size_t size_limit) {
     size += channel.updates[index].ByteSizeLong();
   }
   const uint64_t end_number = channel.next_unsent_number = channel.first_number + index;
+  channel.sent_end_number = std::max(channel.sent_end_number, end_number);
 
-  const std::string& node = channel.updates.front().destination();
+  const std::string node = channel.updates.front().destination();
   StatusOr<pb::Empty> response;
   if (has_only_watermark(request)) {
     response =
@@ -119,6 +147,7 @@ Task<bool> PeerOutbox::send_request(Channel& channel, size_t size_limit) {
     response = co_await context_.peers.call_rpc(node, kDeliverPeerUpdates, request, kRequestTimeout);
   }
   if (response.ok()) last_acknowledgement_time_ = context_.loop.get_monotonic_time();
+  sites_.add_result(node, response.status());
   while (response.ok() && channel.first_number < end_number) remove_first_update(channel);
   if (absl::IsFailedPrecondition(response.status()) && !request.updates().empty()) {
     channel.last_received_number = std::max(channel.last_received_number, end_number - 1);
@@ -128,10 +157,14 @@ Task<bool> PeerOutbox::send_request(Channel& channel, size_t size_limit) {
   co_return response.ok();
 }
 
-void PeerOutbox::remove_first_update(Channel& channel) {
-  const size_t size = channel.updates.front().ByteSizeLong();
+void PeerOutbox::subtract_size(Channel& channel, const pb::QueuedPeerUpdate& update) {
+  const size_t size = update.ByteSizeLong();
   channel.size -= size;
   backlog_size_ -= size;
+}
+
+void PeerOutbox::remove_first_update(Channel& channel) {
+  subtract_size(channel, channel.updates.front());
   if (channel.updates.size() == 1) busy_channels_.erase(channel.updates.front().destination());
   channel.updates.pop_front();
   ++channel.first_number;
@@ -146,6 +179,7 @@ void PeerOutbox::drop_first_update(Channel& channel) {
 }
 
 bool PeerOutbox::is_isolated() const {
+  if (sites_.has_unreachable_site()) return true;
   return context_.loop.get_monotonic_time() > last_acknowledgement_time_ + kIsolationTimeout &&
          std::ranges::any_of(busy_channels_, [](const auto& entry) { return entry.second->is_retrying; });
 }

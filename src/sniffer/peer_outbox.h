@@ -2,15 +2,17 @@
 
 #include <deque>
 
+#include "base/partition_limit.h"
 #include "cluster/node_context.h"
 #include "correlate/engine.h"
 #include "proto/sniffer.pb.h"
+#include "sniffer/site_monitor.h"
 
 namespace callcap {
 
 // The oldest updates are dropped beyond these bounds. A dropped binding has no receipt, which gives a gap.
 inline constexpr size_t kMaxPeerBacklogSize = size_t{32} << 20;
-inline constexpr Duration kMaxPeerUpdateAge = kHour;
+inline constexpr Duration kMaxPeerUpdateAge = kMaxPartitionDuration;
 
 std::vector<pb::QueuedPeerUpdate> make_queued_updates(std::vector<AddressedPeerUpdate> updates,
                                                       uint64_t batch_sequence, Timestamp time);
@@ -31,7 +33,7 @@ class PeerOutbox {
   void save_cursors(pb::BatchMetadata& metadata) const;
   void save_updates(pb::LogCheckpoint& checkpoint) const;
 
-  // True if requests fail, and none has been acknowledged for several seconds.
+  // True if requests fail, and none has been acknowledged for several seconds, or if another site is cut off.
   bool is_isolated() const;
   size_t get_backlog_size() const { return backlog_size_; }
   void report_status(pb::NodeStatus& status) const;
@@ -42,6 +44,7 @@ class PeerOutbox {
     size_t size = 0;
     uint64_t first_number = 0;  // Of updates.front().
     uint64_t next_unsent_number = 0;
+    uint64_t sent_end_number = 0;  // No request has had this update or a later one.
     // Later updates may be in a bundle. The next request repeats them, because it can overtake that bundle.
     uint64_t direct_end_number = 0;
     uint64_t last_received_number = 0;  // The receiver has the updates up to this one, but not in its log.
@@ -51,11 +54,13 @@ class PeerOutbox {
   void send_unsent(Channel& channel);
   Task<> send_or_retry(Channel& channel);
   Task<bool> send_request(Channel& channel, size_t size_limit);
+  void subtract_size(Channel& channel, const pb::QueuedPeerUpdate& update);
   void remove_first_update(Channel& channel);
   void drop_first_update(Channel& channel);
 
   NodeContext& context_;
   const uint64_t session_id_;
+  SiteMonitor sites_{context_};
   std::map<std::string, Channel> channels_;
   std::map<std::string_view, const Channel*>
       busy_channels_;  // Those with updates. Keys are those of `channels_`.

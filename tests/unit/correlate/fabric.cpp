@@ -103,6 +103,12 @@ void Fabric::send_sip(double time, const Call& call, SipStep step, int invite_nu
         make_sip_message(call.get_call_id() + suffix, step, media, invite_number, call.caller_number);
     if (!call.reused_id.empty())
       message.insert(message.find("\r\nFrom"), call.id);  // Changes the Via branch.
+    if (call.is_proxy_off_route) {
+      const bool has_proxy_via = hop.source == callee || hop.destination == callee;
+      message.insert(message.find("Via"),
+                     std::string("Contact: <sip:user@party.example>\r\n") +
+                         (has_proxy_via ? "Via: SIP/2.0/UDP proxy.example;branch=z9hG4bK1\r\n" : ""));
+    }
     send_udp(hop_time, {hop}, as_bytes(message), call.id);
   };
   const bool is_forward = is_request(step);

@@ -108,6 +108,64 @@ TEST_F(PeerChannelTest, SenderIsIsolatedOnlyWhileAllItsRequestsFail) {
   }
 }
 
+TEST_F(PeerChannelTest, WatermarksOfAPartitionBecomeOneUpdateWithAllTheirLosses) {
+  cluster.set_link_blocked("sender", "receiver", true);
+  for (int second = 1; second <= 600; ++second) {
+    AddressedPeerUpdate addressed{"receiver"};
+    addressed.update.set_previous_watermark(second - 1);
+    addressed.update.set_watermark(second);
+    if (second % 200 == 100) addressed.update.add_signaling_losses()->set_end(second);
+    if (second == 400) addressed.update.add_signaling("binding");
+    outbox->send_updates(make_queued_updates({addressed}, second, cluster.get_time()));
+    cluster.run_for(kSecond);
+  }
+  cluster.set_link_blocked("sender", "receiver", false);
+  cluster.run_for(5 * kSecond);
+  const std::vector<pb::PeerUpdate> updates = inbox->take_updates();
+  ASSERT_LT(updates.size(), 10U);
+  Timestamp watermark = 0;
+  for (const pb::PeerUpdate& update : updates)
+    EXPECT_EQ(update.previous_watermark(), std::exchange(watermark, update.watermark()));
+  EXPECT_EQ(watermark, 600);
+  EXPECT_EQ(updates.rbegin()[1].signaling_size(), 1);
+  EXPECT_EQ(updates.rbegin()[1].signaling_losses(0).end(), 300);
+  EXPECT_EQ(updates.back().signaling_losses(0).end(), 500);
+}
+
+TEST(PeerOutbox, SenderIsIsolatedWhileAnotherSiteIsCutOffButNotWhileOneNodeIs) {
+  SimulatedCluster cluster({});
+  pb::NodeInfo info;
+  info.set_is_sniffer(true);
+  const std::vector<std::string> remote_names = {"remote1", "remote2", "remote3", "remote4", "remote5"};
+  const auto add_node = [&](const std::string& name, const std::string& site) {
+    info.set_name(name);
+    info.set_site(site);
+    return cluster.add_node(info, [](NodeContext& context) {
+      register_rpc(context.network, kDeliverPeerUpdates,
+                   [](pb::PeerDeliveryRequest) -> Task<StatusOr<pb::Empty>> { co_return pb::Empty(); });
+      return std::make_shared<PeerOutbox>(context);
+    }).get_roles<PeerOutbox>();
+  };
+  for (const std::string& name : remote_names) add_node(name, "far");
+  add_node("neighbor", "near");
+  PeerOutbox& outbox = *add_node("sender", "near");
+  const auto send_for_seconds = [&](int second_count) {
+    for (int second = 0; second < second_count; ++second) {
+      outbox.send_updates(make_queued_updates({{"neighbor"}, {"remote1"}}, 1, cluster.get_time()));
+      cluster.run_for(kSecond);
+    }
+  };
+  cluster.set_link_blocked("sender", "remote1", true);
+  send_for_seconds(30);
+  EXPECT_FALSE(outbox.is_isolated());
+  for (const bool is_blocked : {true, false}) {
+    for (const std::string& name : std::span(remote_names).subspan(1))
+      cluster.set_link_blocked("sender", name, is_blocked);
+    send_for_seconds(15);
+    EXPECT_EQ(outbox.is_isolated(), is_blocked);
+  }
+}
+
 TEST_F(PeerChannelTest, WatermarkInAPausedHubDelaysNoBinding) {
   cluster.get_node("hub").set_paused(true);
   send_watermark();

@@ -1,0 +1,69 @@
+// The peer updates of one node are delayed for minutes or hours. Once they arrive, every call is complete.
+
+#include <gtest/gtest.h>
+
+#include "unit/correlate/fabric.h"
+
+namespace callcap::testing {
+namespace {
+
+class PartitionTest : public ::testing::TestWithParam<int> {
+ protected:
+  // Only the nodes in `isolated_addresses` notice the partition.
+  void run_partition(std::string_view address, std::vector<std::string_view> isolated_addresses = {}) {
+    const TimeRange partition = {get_time(5), get_time(GetParam())};
+    fabric.get_node(address).partition = partition;
+    fabric.run_until(GetParam() + 90, [&](Timestamp now) {
+      if (now % kSecond != 0 || !partition.contains(now) || now < get_time(20)) return;
+      for (const std::string_view isolated : isolated_addresses) fabric.get_node(isolated).engine->report_isolation();
+    });
+  }
+
+  Fabric fabric;
+  Call call = make_call(2);
+};
+
+// The caller's first packet divides the callee's stream and its forwarded copy at the same time.
+TEST_P(PartitionTest, ForwardedEarlyMediaAwaitsTheVerdictOfTheGateway) {
+  call.is_proxy_off_route = true;
+  fabric.start_call(10, call);
+  fabric.send_rtp(10.4, 30, get_callee_route(call), 201, call.id);
+  fabric.send_rtp(12.5, 30, get_caller_route(call), 200, call.id);
+  fabric.end_call(30, call);
+  run_partition(kGateway);
+  expect_exact_call(fabric, call);
+}
+
+TEST_P(PartitionTest, MediaAwaitsAnIdleProxy) {
+  call.callee.address = *parse_ip_address(kCarrier);
+  fabric.send_call(10, 30, call, 200);
+  run_partition(kProxy);
+  expect_exact_call(fabric, call);
+}
+
+TEST_P(PartitionTest, MediaAndFaxAwaitTheFirstBindingOfAProxyInAnotherSite) {
+  fabric.move_to_site(kProxy, "far");
+  call.callee.address = *parse_ip_address(kCarrier);
+  fabric.start_call(10, call);
+  fabric.send_rtp(10.5, 25, get_caller_route(call), 200, call.id);
+  for (int index = 0; index < 100; ++index)
+    fabric.send_udp(25 + 0.04 * index, get_caller_route(call), Bytes{0, static_cast<uint8_t>(index), 1, 0, 0, 0}, call.id);
+  fabric.end_call(30, call);
+  run_partition(kProxy, {kRelay});
+  expect_exact_call(fabric, call);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seconds, PartitionTest, ::testing::Values(160, 640, 7200));
+
+TEST(Partition, UnrelatedRtpIsNotStoredWhileEverySiteIsReachable) {
+  Fabric fabric;
+  fabric.move_to_site(kProxy, "far");
+  const Call call = make_call(2);
+  fabric.send_rtp(10, 30, {{call.caller, call.access}}, 200, "");
+  fabric.run_until(150);
+  EXPECT_TRUE(fabric.get_node(kRelay).fragments.empty());
+  EXPECT_EQ(fabric.get_node(kRelay).engine->get_statistics().active_stream_count, 0);
+}
+
+}  // namespace
+}  // namespace callcap::testing
