@@ -1,5 +1,6 @@
-// Counts the requests and bytes per node of simulated clusters of several sizes, at call rates that one machine
-// cannot carry in real time. Can then stop the busiest relay and an index node, and count the late seals.
+// Counts the requests and bytes per node of simulated clusters of several sizes, at call rates that one
+// machine cannot carry in real time. Can then stop the busiest relay and an index node, and count the late
+// seals.
 
 #include <fmt/core.h>
 
@@ -57,10 +58,14 @@ Plan make_plan(int node_count, const Workload& workload) {
   plan.scenario.merge_patch(nlohmann::json::parse(workload.scenario));
   if (workload.site_count == 1) return plan;
   plan.link_delay = 20 * kMillisecond;
-  for (const auto& [role, count] : {std::pair("proxy", proxy_count), {"relay", relay_count}, {"gw", gateway_count},
-                                    {"index", index_count}, {"store", store_count}}) {
+  for (const auto& [role, count] : {std::pair("proxy", proxy_count),
+                                    {"relay", relay_count},
+                                    {"gw", gateway_count},
+                                    {"index", index_count},
+                                    {"store", store_count}}) {
     for (int index = 0; index < count; ++index)
-      plan.sites[fmt::format("{}{}", role, index + 1)] = fmt::format("site{}", index % workload.site_count + 1);
+      plan.sites[fmt::format("{}{}", role, index + 1)] =
+          fmt::format("site{}", index % workload.site_count + 1);
   }
   return plan;
 }
@@ -81,7 +86,8 @@ MethodRates measure_rates(SimulatedSystem& system, int node_count, const Workloa
       if (earlier_counts.contains(method)) count -= earlier_counts.at(method);
       return static_cast<double>(count) / workload.measured_seconds / node_count;
     };
-    const Rate rate = {get_rate(request_count, request_counts), get_rate(links.byte_counts[method], byte_counts)};
+    const Rate rate = {get_rate(request_count, request_counts),
+                       get_rate(links.byte_counts[method], byte_counts)};
     if (rate.requests == 0) continue;
     rates[method] = rate;
     rates[kTotalName].requests += rate.requests;
@@ -143,10 +149,13 @@ int main(int argument_count, char** arguments) {
   command.option_defaults()->always_capture_default();
   std::vector<int> node_counts;
   callcap::Workload workload;
-  command.add_option("NODES", node_counts, "One cluster size or several")->required()->check(CLI::Range(14, 1000));
+  command.add_option("NODES", node_counts, "One cluster size or several")
+      ->required()
+      ->check(CLI::Range(14, 1000));
   command.add_option("--calls-per-node", workload.calls_per_node, "Concurrent calls per sniffer");
   command.add_option("--sites", workload.site_count)->check(CLI::Range(1, 3));
-  command.add_option("--down-percent", workload.down_percent, "Share of the nodes that has no power, all relays");
+  command.add_option("--down-percent", workload.down_percent,
+                     "Share of the nodes that has no power, all relays");
   command.add_option("--warmup-seconds", workload.warmup_seconds, "Calls are sealed from about 50 s on");
   command.add_option("--seconds", workload.measured_seconds)->check(CLI::PositiveNumber);
   command.add_option("--failure-seconds", workload.failure_seconds,

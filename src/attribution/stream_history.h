@@ -159,7 +159,7 @@ struct StreamRange {
   Verdict verdict;
   MediaDescriptor descriptor;
   uint8_t remaining_evaluation_count = 0;  // Before it can become final, after a silent source has returned.
-  bool may_be_media = false;  // Set only while the node is isolated, and the range has no owner.
+  bool may_be_media = false;               // Set only while the node is isolated, and the range has no owner.
   // When this range, or one that is evidence for it, last awaited an overdue verdict of the sending node.
   Timestamp upstream_wait_time = 0;
 

@@ -41,7 +41,8 @@ constexpr uint8_t kEvaluationCountAfterSilence = 3;
 // Bounds the chains of forwarded copies that one change or one final evaluation follows.
 constexpr int kMaxHopCount = 8;
 // Lets the end of a wait reach the last range of that longest chain, if all are stale.
-constexpr Duration kUpstreamWaitMargin = (kEvaluationCountAfterSilence + 1) * kStaleIntervalCount * kEvaluationInterval;
+constexpr Duration kUpstreamWaitMargin =
+    (kEvaluationCountAfterSilence + 1) * kStaleIntervalCount * kEvaluationInterval;
 // Of other UDP that looks like one RTP stream.
 constexpr uint32_t kMaxChanceRtpPacketCount = 2;
 
@@ -134,7 +135,9 @@ bool may_be_media(const StreamTable& streams, const Stream& stream) {
   const auto is_rtp = [](const Stream& other) {
     return other.key.kind == StreamKind::kRtp && other.counters.packet_count > kMaxChanceRtpPacketCount;
   };
-  return is_rtp(stream) || std::ranges::any_of(slots.last(std::min(slots.size(), kMaxUnsharedCount)), [&](uint32_t index) { return is_rtp(streams.get_slot(index)); });
+  return is_rtp(stream) ||
+         std::ranges::any_of(slots.last(std::min(slots.size(), kMaxUnsharedCount)),
+                             [&](uint32_t index) { return is_rtp(streams.get_slot(index)); });
 }
 
 // A forwarded or transcoded copy, and the RTCP of a stream, get their verdict only after the stream itself.
@@ -646,12 +649,12 @@ bool Attributor::update_range(Stream& stream, size_t range_index, Duration age) 
   } else if (range.remaining_evaluation_count > 0) {
     --range.remaining_evaluation_count;
   }
-  const bool can_change = evaluation.awaits_upstream ||
- (range.upstream_wait_time != 0 && state_.now < range.upstream_wait_time + kUpstreamWaitMargin) ||
-                          (evaluation.is_contested &&
-                           state_.now < stream.get_last_packet_time(range_index) + kMaxContestedTime) ||
-                          has_undecided_origin(state_, range) ||
-                          can_binding_arrive(state_, stream, range, age);
+  const bool can_change =
+      evaluation.awaits_upstream ||
+      (range.upstream_wait_time != 0 && state_.now < range.upstream_wait_time + kUpstreamWaitMargin) ||
+      (evaluation.is_contested &&
+       state_.now < stream.get_last_packet_time(range_index) + kMaxContestedTime) ||
+      has_undecided_origin(state_, range) || can_binding_arrive(state_, stream, range, age);
   range.state = range.verdict.is_attributed() || !can_change ? State::kFinal : State::kProvisional;
   range.next_evaluation_time = state_.now + kEvaluationInterval;
   if (is_changed || range.state == State::kFinal) trace_verdict(state_, stream, range, evaluation.evidence);

@@ -22,7 +22,7 @@ struct EngineState {
   std::shared_ptr<const Topology> topology;
   Timestamp now = 0;
   Timestamp last_packet_time = 0;
-  Timestamp delayed_until = 0;  // The end of the last CaptureLoss::Scope::kFilterDelay.
+  Timestamp delayed_until = 0;        // The end of the last CaptureLoss::Scope::kFilterDelay.
   Timestamp last_isolation_time = 0;  // See Engine::report_isolation.
   StreamTable streams;
   BindingTable bindings;
@@ -48,7 +48,8 @@ struct EngineState {
   void add_media_item(const std::string& destination, const pb::MediaItem& item);
 
   void serialize(auto& archive) {
-    archive(now, last_packet_time, delayed_until, last_isolation_time, streams, bindings, peers, coverage, statistics);
+    archive(now, last_packet_time, delayed_until, last_isolation_time, streams, bindings, peers, coverage,
+            statistics);
   }
 };
 

@@ -13,7 +13,8 @@ using State = StreamRange::State;
 
 constexpr Duration kDiscardRetention = 10 * kMinute;
 constexpr int64_t kTicksPerSweep = kSecond / kTickInterval;
-// A range that no provisional range has read stays for up to this time after its end, while a proxy is silent.
+// A range that no provisional range has read stays for up to this time after its end, while a proxy is
+// silent.
 constexpr Duration kSpeculativeRetention = 5 * kMinute;
 // DTLS retransmits after up to 60 s (RFC 6347), and STUN keep-alives are at least 15 s apart (RFC 8445).
 constexpr Duration kMaxRetransmissionInterval = 62 * kSecond;
@@ -128,8 +129,9 @@ bool StreamSweeper::is_first_range_needed(const Stream& stream) const {
   // A delayed binding can make any stream of its time evidence.
   const bool may_be_needed = awaits_retransmission(stream, state_.now) ||
                              (stream.key.has_ssrc() && state_.coverage.has_silent_source(end));
-  const Duration retention =
-      stream.needed_until > state_.now ? kMaxPartitionDuration : may_be_needed ? kSpeculativeRetention : 0;
+  const Duration retention = stream.needed_until > state_.now ? kMaxPartitionDuration
+                             : may_be_needed                  ? kSpeculativeRetention
+                                                              : 0;
   return retention != 0 && end + retention > state_.now &&
          state_.streams.get_stream_count() < StreamTable::kMaxStreamCount / 4;
 }

@@ -17,8 +17,8 @@ using Storage = DeferredTrack::Storage;
 
 // From the end of a slice. Its withheld packets are stored before their call can be sealed.
 constexpr Duration kMemoryRetention = 25 * kSecond;
-// A track that can belong to a call stays for up to kMaxPartitionDuration instead. Each one takes time in every
-// second, so beyond kMaxLastingTrackCount the oldest are evicted.
+// A track that can belong to a call stays for up to kMaxPartitionDuration instead. Each one takes time in
+// every second, so beyond kMaxLastingTrackCount the oldest are evicted.
 constexpr Duration kMaxRetention = 5 * kMinute;
 constexpr size_t kMaxLastingTrackCount = 100'000;
 // Retained packets beyond this size are stored early, so that the others fit in a checkpoint.
@@ -166,8 +166,9 @@ void DeferredTracks::resolve_retained_tracks(size_t byte_limit) {
   for (DeferredTrack& track : std::exchange(retained_tracks_, {})) {
     const OwnershipSummary summary = summarize_ownership(get_stream(track), track.range);
     const TimeRange slice = get_slice_range(track.get_slice());
-    const bool is_lasting = --later_count < kMaxLastingTrackCount &&
-                            (track.storage != Storage::kNone || can_belong_to_call(get_stream(track), summary));
+    const bool is_lasting =
+        --later_count < kMaxLastingTrackCount &&
+        (track.storage != Storage::kNone || can_belong_to_call(get_stream(track), summary));
     if (track.is_part ? summarize_ownership(get_stream(track), slice).is_final() : summary.is_final()) {
       release_track(track);
     } else if (slice.end + (is_lasting ? kMaxPartitionDuration : kMaxRetention) < now_) {

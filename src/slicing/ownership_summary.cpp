@@ -28,8 +28,8 @@ OwnershipSummary summarize_ownership(const StreamHistory& stream, const TimeRang
 
 bool awaits_owner(const StreamHistory& stream, const TimeRange& time_range) {
   const OwnershipSummary summary = summarize_ownership(stream, time_range);
-  return !summary.is_final() &&
-         (stream.key.kind != StreamKind::kUdp || summary.has_candidates || summary.has_captured || summary.may_be_media);
+  return !summary.is_final() && (stream.key.kind != StreamKind::kUdp || summary.has_candidates ||
+                                 summary.has_captured || summary.may_be_media);
 }
 
 }  // namespace callcap

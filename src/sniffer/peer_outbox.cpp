@@ -75,7 +75,9 @@ void PeerOutbox::send_updates(std::vector<pb::QueuedPeerUpdate> updates) {
     auto& [destination, channel] = *channels_.try_emplace(update.destination()).first;
     if (channel.updates.empty()) busy_channels_.emplace(destination, &channel);
     // Otherwise the watermarks of a long partition would displace its bindings.
-    if (channel.is_retrying && channel.first_number + channel.updates.size() > std::max(channel.sent_end_number, channel.first_number) &&
+    if (channel.is_retrying &&
+        channel.first_number + channel.updates.size() >
+            std::max(channel.sent_end_number, channel.first_number) &&
         !has_items(channel.updates.back().update())) {
       absorb_update(channel.updates.back(), update);
       subtract_size(channel, channel.updates.back());

@@ -9,7 +9,9 @@ constexpr Duration kProbeInterval = kSecond;
 // An answer makes probes unnecessary for this long.
 constexpr Duration kAnswerValidity = 3 * kSecond;
 
-bool has_answer(const Status& status) { return !absl::IsUnavailable(status) && !absl::IsDeadlineExceeded(status); }
+bool has_answer(const Status& status) {
+  return !absl::IsUnavailable(status) && !absl::IsDeadlineExceeded(status);
+}
 
 }  // namespace
 
@@ -45,8 +47,9 @@ Task<> SiteMonitor::probe_site(std::string name, Site& site) {
     if (sniffers.empty()) break;
     const std::string& node = sniffers[loop.generate_random() % sniffers.size()]->name();
     // Peers would keep probing each node that it suspects.
-    const auto response = co_await call_rpc(context_.network, decode_endpoint(view->find_node(node)->rpc_endpoint()),
-                                            kProbe, {}, kProbeInterval, node);
+    const auto response =
+        co_await call_rpc(context_.network, decode_endpoint(view->find_node(node)->rpc_endpoint()), kProbe,
+                          {}, kProbeInterval, node);
     ++site.failed_probe_count;
     add_result(node, response.status());
     co_await sleep_for(loop, std::max<Duration>(0, start + kProbeInterval - loop.get_monotonic_time()));

@@ -4,8 +4,8 @@
 
 namespace callcap {
 
-// Tells a partition between sites from a node that is down. When a sniffer of another site does not answer, it
-// probes the others of that site. Used on the event loop only, and destroyed after the loop has stopped.
+// Tells a partition between sites from a node that is down. When a sniffer of another site does not answer,
+// it probes the others of that site. Used on the event loop only, and destroyed after the loop has stopped.
 class SiteMonitor {
  public:
   explicit SiteMonitor(NodeContext& context) : context_(context) {}

@@ -12,8 +12,8 @@ SITES = {
     "gateway": ["gw1", "index3"],
 }
 SCENARIO = {
-    "proxies": 2, "relays": 2, "gateways": 2, "concurrent_calls": 6, "duration_seconds": 60, "mean_talk_seconds": 15,
-    "max_talk_seconds": 70, "packet_rate_divisor": 5, "clock_spread_ms": 80,
+    "proxies": 2, "relays": 2, "gateways": 2, "concurrent_calls": 6, "duration_seconds": 60,
+    "mean_talk_seconds": 15, "max_talk_seconds": 70, "packet_rate_divisor": 5, "clock_spread_ms": 80,
     "mix": {"no_record_route": 0.5, "early_media": 0.5, "hidden_relay_control": 0.3},
 }
 

@@ -29,7 +29,7 @@ struct SimulatedLinks {
   int64_t bytes_per_second_between_sites = 0;
   std::map<IpAddress, std::string> sites;
   std::map<std::string, uint64_t> request_counts;  // By method.
-  std::map<std::string, uint64_t> byte_counts;  // By method, of the bodies of requests and responses.
+  std::map<std::string, uint64_t> byte_counts;     // By method, of the bodies of requests and responses.
   uint64_t next_request_id = 0;
 };
 

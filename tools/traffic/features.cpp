@@ -291,7 +291,8 @@ FeatureSet resolve_conflicts(FeatureSet features, int proxy_count) {
     features.erase(rule.excluded);
     features.insert(rule.implied);
   }
-  if (!features.contains(kTransfer) || features.contains(kSecondProxy)) features.erase({kTransferViaOtherProxy});
+  if (!features.contains(kTransfer) || features.contains(kSecondProxy))
+    features.erase({kTransferViaOtherProxy});
   return features;
 }
 

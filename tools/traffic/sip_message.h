@@ -22,7 +22,7 @@ struct SipHop {
   Socket sent_by;            // The source as it names itself, which differs behind a NAT.
   std::string link_headers;  // Added to the initial INVITE.
   uint64_t branch_seed = 0;
-  int sequence_offset = 0;  // Added to each CSeq number.
+  int sequence_offset = 0;    // Added to each CSeq number.
   bool has_route_set = true;  // Without one, each element still sends its requests to its outbound proxy.
   int edge_proxy = 0;         // The node index of the route's first proxy, which controls the relay.
 };

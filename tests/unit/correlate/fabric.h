@@ -30,9 +30,9 @@ struct Call {
   Endpoint core;           // The relay's port for the callee.
   Endpoint callee;
   std::string_view proxy = kProxy;
-  std::string reused_id;     // If not empty, the call has the Call-ID and tags of this earlier call.
-  int caller_number = 100;   // The number of the callee is twice as large.
-  std::string b2bua_suffix;  // If not empty, the proxy appends it to the Call-ID of the callee's leg.
+  std::string reused_id;            // If not empty, the call has the Call-ID and tags of this earlier call.
+  int caller_number = 100;          // The number of the callee is twice as large.
+  std::string b2bua_suffix;         // If not empty, the proxy appends it to the Call-ID of the callee's leg.
   bool is_proxy_off_route = false;  // The messages show that the proxy adds no Record-Route.
   TimeRange scope = {0, kMaxTimestamp};  // The time in which the index gives the LegId to this call.
 

@@ -15,7 +15,8 @@ class PartitionTest : public ::testing::TestWithParam<int> {
     fabric.get_node(address).partition = partition;
     fabric.run_until(GetParam() + 90, [&](Timestamp now) {
       if (now % kSecond != 0 || !partition.contains(now) || now < get_time(20)) return;
-      for (const std::string_view isolated : isolated_addresses) fabric.get_node(isolated).engine->report_isolation();
+      for (const std::string_view isolated : isolated_addresses)
+        fabric.get_node(isolated).engine->report_isolation();
     });
   }
 
@@ -47,7 +48,8 @@ TEST_P(PartitionTest, MediaAndFaxAwaitTheFirstBindingOfAProxyInAnotherSite) {
   fabric.start_call(10, call);
   fabric.send_rtp(10.5, 25, get_caller_route(call), 200, call.id);
   for (int index = 0; index < 100; ++index)
-    fabric.send_udp(25 + 0.04 * index, get_caller_route(call), Bytes{0, static_cast<uint8_t>(index), 1, 0, 0, 0}, call.id);
+    fabric.send_udp(25 + 0.04 * index, get_caller_route(call),
+                    Bytes{0, static_cast<uint8_t>(index), 1, 0, 0, 0}, call.id);
   fabric.end_call(30, call);
   run_partition(kProxy, {kRelay});
   expect_exact_call(fabric, call);

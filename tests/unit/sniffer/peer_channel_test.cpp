@@ -140,11 +140,15 @@ TEST(PeerOutbox, SenderIsIsolatedWhileAnotherSiteIsCutOffButNotWhileOneNodeIs) {
   const auto add_node = [&](const std::string& name, const std::string& site) {
     info.set_name(name);
     info.set_site(site);
-    return cluster.add_node(info, [](NodeContext& context) {
-      register_rpc(context.network, kDeliverPeerUpdates,
-                   [](pb::PeerDeliveryRequest) -> Task<StatusOr<pb::Empty>> { co_return pb::Empty(); });
-      return std::make_shared<PeerOutbox>(context);
-    }).get_roles<PeerOutbox>();
+    return cluster
+        .add_node(info,
+                  [](NodeContext& context) {
+                    register_rpc(
+                        context.network, kDeliverPeerUpdates,
+                        [](pb::PeerDeliveryRequest) -> Task<StatusOr<pb::Empty>> { co_return pb::Empty(); });
+                    return std::make_shared<PeerOutbox>(context);
+                  })
+        .get_roles<PeerOutbox>();
   };
   for (const std::string& name : remote_names) add_node(name, "far");
   add_node("neighbor", "near");
