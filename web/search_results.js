@@ -38,6 +38,8 @@ export class SearchResultList {
     this.calls = [];
     this.pageCount = 0;
     this.pageToken = '';
+    /** Says which part of the index a page lacks, if any does. */
+    this.missingMessage = '';
     /** @type {{on?: string, since?: string, until?: string}} Takes precedence over `query`. */
     this.timeRange = history.state?.timeRange ?? {};
     this.tableCard = createHtml('section', {class: 'card'});
@@ -55,10 +57,11 @@ export class SearchResultList {
   async loadNextPage() {
     const hash = location.hash;
     const parameters = {time_zone: TIME_ZONE, ...Object.fromEntries(this.query), ...this.timeRange, page_token: this.pageToken};
-    /** @type {{headers: Headers, json: SearchResults}} */
+    /** @type {{headers: Headers, json: SearchResults & {missing?: {shards: number[], message: string}}}} */
     const {headers, json: page} = await requestResource(`calls?${new URLSearchParams(parameters)}`);
     this.calls.push(...page.calls);
     this.pageToken = page.next_page_token ?? '';
+    this.missingMessage = page.missing?.message ?? this.missingMessage;
     if (++this.pageCount === 1 && !this.timeRange.until) resolveTimes(this.query, headers);
     if (location.hash === hash) history.replaceState(this.makeHistoryState(headers), '', `#/search?${this.query}`);
     this.showCalls();
@@ -76,9 +79,12 @@ export class SearchResultList {
     const errorContainer = createHtml('div');
     const dayZone = this.query.get('time_zone') || TIME_ZONE;
     const listsWorstFirst = isWorstFirst(this.query);
+    const emptyText = this.pageToken ? 'No recent call matches.' : 'No calls match.';
+    const warning = createHtml('p', {class: 'notice warning', role: 'alert'}, `Warning: ${this.missingMessage}.`);
     this.tableCard.replaceChildren(
+      this.missingMessage && warning,
       this.calls.length ? createCallTable(this.calls) :
-        createHtml('p', {class: 'empty'}, this.pageToken ? 'No recent call matches.' : 'No calls match.'),
+        createHtml('p', {class: 'empty'}, this.missingMessage ? 'No call matches in the rest of the index.' : emptyText),
       createHtml('footer', {},
         createHtml('span', {class: 'muted'}, `${listsWorstFirst ? 'Worst' : 'Newest'} first. Times are in ${TIME_ZONE}.`,
           dayZone !== TIME_ZONE && ` The day is that of ${dayZone}.`),

@@ -128,7 +128,7 @@ ApiResult list_audit_entries(const ApiRequest& request) {
                      {"action", entry.action()},
                      {"subject", entry.subject()}});
   }
-  return make_page_response("entries", items, page.next_page_token);
+  return make_json_response(make_page_json("entries", items, page.next_page_token));
 }
 
 ApiResult decommission_node(const ApiRequest& request) {

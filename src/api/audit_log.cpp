@@ -13,10 +13,24 @@ constexpr Duration kAuditRetention = 400 * kDay;
 // Has one serialized AuditEntry per file, named by its nonce.
 constexpr char kDeferredDirectory[] = "audit";
 constexpr Duration kRetryDelay = kSecond;
+constexpr int kMaxAttemptCount = 3;
+constexpr int kMaxNonceCount = 256;
 
 // Later times sort first.
 std::string make_time_key(Timestamp time) {
   return fmt::format("{}{:016x}", kKeyPrefix, kMaxTimestamp - time);
+}
+
+std::string make_entry_key(Timestamp time, uint64_t nonce) {
+  return fmt::format("{}{:016x}", make_time_key(time), nonce);
+}
+
+// The hash of the key selects the shard.
+std::optional<uint64_t> find_available_nonce(IndexClient& index, Timestamp time, uint64_t first_nonce) {
+  for (int offset = 0; offset < kMaxNonceCount; ++offset) {
+    if (index.is_likely_available(make_entry_key(time, first_nonce + offset))) return first_nonce + offset;
+  }
+  return std::nullopt;
 }
 
 std::string get_deferred_path(uint64_t nonce) { return fmt::format("{}/{}", kDeferredDirectory, nonce); }
@@ -35,10 +49,20 @@ Task<> append_deferred_entry(NodeContext& context, Catalog& catalog, pb::AuditEn
 }  // namespace
 
 Task<Status> append_audit_entry(Catalog& catalog, pb::AuditEntry entry, uint64_t nonce) {
-  co_return co_await catalog.put_entry({.key = fmt::format("{}{:016x}", make_time_key(entry.time()), nonce),
+  co_return co_await catalog.put_entry({.key = make_entry_key(entry.time(), nonce),
                                         .version = 1,
                                         .value = entry.SerializeAsString(),
                                         .expires_at = entry.time() + kAuditRetention});
+}
+
+Task<Status> append_to_available_shard(IndexClient& index, pb::AuditEntry entry, uint64_t& nonce) {
+  nonce = find_available_nonce(index, entry.time(), nonce).value_or(nonce);
+  for (int attempt_count = 1;; ++attempt_count) {
+    const Status status = co_await append_audit_entry(index, entry, nonce);
+    if (status.ok() || attempt_count == kMaxAttemptCount) co_return status;
+    const uint64_t next_nonce = find_available_nonce(index, entry.time(), nonce).value_or(nonce);
+    if (std::exchange(nonce, next_nonce) == next_nonce) co_return status;
+  }
 }
 
 Task<Status> defer_audit_entry(NodeContext& context, Catalog& catalog, pb::AuditEntry entry, uint64_t nonce) {

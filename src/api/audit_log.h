@@ -1,7 +1,6 @@
 #pragma once
 
-#include "cluster/catalog.h"
-#include "cluster/node_context.h"
+#include "index/index_client.h"
 #include "proto/access.pb.h"
 
 namespace callcap {
@@ -13,6 +12,8 @@ struct AuditPage {
 
 // `nonce` distinguishes entries with equal times.
 Task<Status> append_audit_entry(Catalog& catalog, pb::AuditEntry entry, uint64_t nonce);
+// As above, in a shard that has a quorum if there is one. Sets `nonce` to that of the last attempt.
+Task<Status> append_to_available_shard(IndexClient& index, pb::AuditEntry entry, uint64_t& nonce);
 
 // Syncs `entry` to this node's disk, and appends it once the catalog is available.
 Task<Status> defer_audit_entry(NodeContext& context, Catalog& catalog, pb::AuditEntry entry, uint64_t nonce);

@@ -19,8 +19,8 @@ Task<Status> ApiRequest::append_audit_entry(std::string action, std::string subj
   entry.set_node(backend.node.name);
   entry.set_action(std::move(action));
   entry.set_subject(std::move(subject));
-  const uint64_t nonce = backend.node.loop.generate_random();
-  Status status = co_await callcap::append_audit_entry(backend.index, entry, nonce);
+  uint64_t nonce = backend.node.loop.generate_random();
+  Status status = co_await append_to_available_shard(backend.index, entry, nonce);
   if (!status.ok() && may_defer)
     status = co_await defer_audit_entry(backend.node, backend.index, entry, nonce);
   co_return to_unavailable(add_context(status, "cannot write the audit log"));

@@ -35,11 +35,11 @@ HttpResponse make_json_response(const nlohmann::ordered_json& body, int status) 
           body.dump(-1, ' ', false, nlohmann::ordered_json::error_handler_t::replace) + '\n'};
 }
 
-HttpResponse make_page_response(const char* name, const nlohmann::ordered_json& items,
-                                const std::string& next_page_token) {
+nlohmann::ordered_json make_page_json(const char* name, const nlohmann::ordered_json& items,
+                                      const std::string& next_page_token) {
   nlohmann::ordered_json body = {{name, items}, {"next_page_token", nullptr}};
   if (!next_page_token.empty()) body["next_page_token"] = next_page_token;
-  return make_json_response(body);
+  return body;
 }
 
 HttpResponse make_error_response(const Status& error) {

@@ -43,8 +43,8 @@ struct HttpResponse {
 HttpResponse make_json_response(const nlohmann::ordered_json& body, int status = 200);
 
 // Returns {`name`: `items`, "next_page_token": `next_page_token`}, with null for an empty token.
-HttpResponse make_page_response(const char* name, const nlohmann::ordered_json& items,
-                                const std::string& next_page_token);
+nlohmann::ordered_json make_page_json(const char* name, const nlohmann::ordered_json& items,
+                                      const std::string& next_page_token);
 
 // InvalidArgument, Unauthenticated, PermissionDenied and NotFound give their 4xx status. Any other error
 // gives 503 with the state "unavailable".

@@ -215,7 +215,10 @@ ApiResult search_calls(const ApiRequest& request) {
   Json calls = Json::array();
   const auto topology = backend.run_on_loop([&] { return read_topology(backend.node); });
   for (const CallSummary& call : page.calls) calls.push_back(make_summary_json(call, *topology));
-  HttpResponse response = make_page_response("calls", calls, page.next_page_token);
+  Json body = make_page_json("calls", calls, page.next_page_token);
+  if (const auto& part = page.missing_part)
+    body["missing"] = {{"shards", part->shards}, {"message", part->message}};
+  HttpResponse response = make_json_response(body);
   if (query.start_range.start != 0) response.headers["Callcap-Since"] = format_time(query.start_range.start);
   if (query.start_range.end != kMaxTimestamp)
     response.headers["Callcap-Until"] = format_time(query.start_range.end);

@@ -169,6 +169,7 @@ StatusOr<int> print_listing(const ApiClient& client, const ListOptions& options,
 
   Json items = Json::array();
   Json page;
+  Json missing;  // Of the page that lacks the most shards.
   do {
     listing.parameters["page_size"] = std::to_string(std::min(kPageSize, options.limit - items.size()));
     ASSIGN_OR_RETURN(
@@ -178,18 +179,25 @@ StatusOr<int> print_listing(const ApiClient& client, const ListOptions& options,
     page = Json::parse(response.body);
     for (Json& item : page.at(listing.item_name)) items.push_back(std::move(item));
     page_token = get_text(page, "next_page_token");
+    if (page.contains("missing") && page["missing"].at("shards").size() >= missing["shards"].size())
+      missing = page["missing"];
   } while (!page_token.empty() && items.size() < options.limit);
 
   if (options.prints_json) {
     page[listing.item_name] = items;
+    if (!missing.is_null()) page["missing"] = missing;
     print_json(page);
   } else {
-    print_table(listing, items, *zone);
+    if (!items.empty() || missing.is_null()) print_table(listing, items, *zone);
     if (!page_token.empty())
       fmt::print(stderr, "For more {}, raise --limit or add --page-token {}\n", listing.item_name,
                  page_token);
   }
-  return listing.process_items ? listing.process_items(items) : 0;
+  ASSIGN_OR_RETURN(const int exit_code,
+                   listing.process_items ? listing.process_items(items) : StatusOr<int>(0));
+  if (missing.is_null()) return exit_code;
+  fmt::print(stderr, "callcap: {}\n", get_text(missing, "message"));
+  return get_exit_code("unavailable");
 }
 
 }  // namespace callcap

@@ -13,6 +13,8 @@ constexpr size_t kMaxPageSize = 1000;
 // No further request is started for a page after this long.
 constexpr Duration kPageTimeout = kSecond;
 constexpr Duration kWorstPageTimeout = 3 * kSecond;
+// A page waits this long for a shard whose quorum needs a suspected node.
+constexpr Duration kSuspectedNodeTimeout = 500 * kMillisecond;
 
 // These bound the size of a page token.
 constexpr size_t kMaxProvisionalPositionCount = 64;
@@ -101,17 +103,16 @@ std::vector<ManifestId> list_call_positions(const EvaluatedCall& call) {
 
 // Drops the positions of child legs, and of calls that were deleted, expired or revised. A result's key can
 // follow all of `positions`.
-Task<StatusOr<std::map<std::string, ResolvedCall>>> resolve_positions(ManifestReader& reader,
-                                                                      const std::set<std::string>& positions,
-                                                                      const SearchConditions& conditions,
-                                                                      const SearchQuery& query,
-                                                                      const PageToken& token) {
+Task<StatusOr<std::map<std::string, ResolvedCall>>> resolve_positions(
+    const QuorumClient& quorum, ManifestReader& reader, const std::set<std::string>& positions,
+    const SearchConditions& conditions, const SearchQuery& query, const PageToken& token) {
   std::vector<LegId> legs;
   for (const std::string& position : positions) legs.push_back(decode_search_position(position).leg);
   CO_ASSIGN_OR_RETURN(const std::vector<EvaluatedCall> calls, co_await reader.read_calls(std::move(legs)));
   std::map<std::string, ResolvedCall> summaries;
   for (const EvaluatedCall& call : calls) {
     if (absl::IsResourceExhausted(call.status)) continue;
+    if (absl::IsUnavailable(call.status) && quorum.get_session_failures().shards != 0) continue;
     CO_RETURN_IF_ERROR(call.status);
     const std::vector<ManifestId> ids = list_call_positions(call);
     const auto is_found = [&](const ManifestId& id) {
@@ -133,14 +134,16 @@ Task<StatusOr<SearchPage>> find_newest_calls(EventLoop& loop, QuorumClient& quor
                                              const SearchQuery& query, int mos_tenths) {
   CO_ASSIGN_OR_RETURN(PageToken token, parse_page_token(query.page_token));
   CO_ASSIGN_OR_RETURN(pb::SearchRequest request, make_first_request(query, mos_tenths, token));
-  const Timestamp deadline = loop.get_monotonic_time() + kPageTimeout;
+  Timestamp deadline = kMaxTimestamp;
   SearchPage page;
   do {
     CO_ASSIGN_OR_RETURN(const pb::SearchResponse response, co_await quorum.search_calls(request));
+    // The first request can have waited for a shard, which the later ones do not.
+    deadline = std::min(deadline, loop.get_monotonic_time() + kPageTimeout);
     std::set<std::string> positions = std::exchange(token.deferred_positions, {});
     positions.insert(response.positions().begin(), response.positions().end());
-    CO_ASSIGN_OR_RETURN(auto summaries,
-                        co_await resolve_positions(reader, positions, request.conditions(), query, token));
+    CO_ASSIGN_OR_RETURN(auto summaries, co_await resolve_positions(quorum, reader, positions,
+                                                                   request.conditions(), query, token));
     std::string end = response.next_position();
     for (auto& [position, call] : summaries) {
       if (page.calls.size() >= request.limit() && (end.empty() || position < end)) end = position;
@@ -164,11 +167,8 @@ Task<StatusOr<SearchPage>> find_newest_calls(EventLoop& loop, QuorumClient& quor
   co_return page;
 }
 
-}  // namespace
-
-Task<StatusOr<SearchPage>> find_search_page(EventLoop& loop, QuorumClient& quorum, ManifestReader& reader,
+Task<StatusOr<SearchPage>> find_worst_calls(EventLoop& loop, QuorumClient& quorum, ManifestReader& reader,
                                             SearchQuery query) {
-  if (!query.lists_worst_first) co_return co_await find_newest_calls(loop, quorum, reader, query, 0);
   // The page token starts with the two digits of its MOS.
   int mos_tenths = kMinWorstMosTenths;
   if (!query.page_token.empty() && (!absl::SimpleAtoi(query.page_token.substr(0, 2), &mos_tenths) ||
@@ -186,6 +186,32 @@ Task<StatusOr<SearchPage>> find_search_page(EventLoop& loop, QuorumClient& quoru
     ++mos_tenths;
   }
   if (mos_tenths <= kMaxWorstMosTenths) page.next_page_token = std::to_string(mos_tenths) + query.page_token;
+  co_return page;
+}
+
+MissingSearchPart describe_failures(const ShardFailures& failures) {
+  MissingSearchPart part;
+  for (size_t shard = 0; shard < kShardCount; ++shard) {
+    if (failures.shards & get_shard_bit(shard)) part.shards.push_back(shard);
+  }
+  part.message =
+      fmt::format("the results are incomplete, because {} of the {} index shards could not be searched: {}",
+                  part.shards.size(), kShardCount, get_message(failures.error));
+  return part;
+}
+
+}  // namespace
+
+Task<StatusOr<SearchPage>> find_search_page(NodeContext& context, const QuorumClient& quorum,
+                                            SearchQuery query) {
+  QuorumClient session = quorum.start_session(kSuspectedNodeTimeout);
+  ManifestReader reader(context, session);
+  Task<StatusOr<SearchPage>> search = query.lists_worst_first
+                                          ? find_worst_calls(context.loop, session, reader, query)
+                                          : find_newest_calls(context.loop, session, reader, query, 0);
+  CO_ASSIGN_OR_RETURN(SearchPage page, co_await search);
+  if (const ShardFailures& failures = session.get_session_failures(); failures.shards != 0)
+    page.missing_part = describe_failures(failures);
   co_return page;
 }
 

@@ -6,8 +6,9 @@
 namespace callcap {
 
 // Asks the replicas for matches, and checks each against its call's manifest. A page can be short, with a
-// next page token, if few calls match.
-Task<StatusOr<SearchPage>> find_search_page(EventLoop& loop, QuorumClient& quorum, ManifestReader& reader,
+// next page token, if few calls match. It lacks the calls with a leg in a shard that has no quorum, and says
+// so.
+Task<StatusOr<SearchPage>> find_search_page(NodeContext& context, const QuorumClient& quorum,
                                             SearchQuery query);
 
 }  // namespace callcap

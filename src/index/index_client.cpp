@@ -124,7 +124,11 @@ class QuorumIndexClient : public IndexClient {
   }
 
   Task<StatusOr<SearchPage>> search_calls(SearchQuery query) override {
-    return find_search_page(context_.loop, quorum_, reader_, std::move(query));
+    return find_search_page(context_, quorum_, std::move(query));
+  }
+
+  bool is_likely_available(const std::string& key) override {
+    return get_row_shards(make_catalog_key(key)) & quorum_.predict_available_shards();
   }
 
   Task<StatusOr<std::vector<NodeCoverage>>> get_coverage() override {

@@ -66,6 +66,8 @@ class IndexClient : public Catalog {
   virtual Task<StatusOr<std::vector<pb::Record>>> find_withheld_fragments(pb::Manifest manifest) = 0;
   virtual Task<StatusOr<SearchPage>> search_calls(SearchQuery query) = 0;
   virtual Task<StatusOr<std::vector<NodeCoverage>>> get_coverage() = 0;
+  // False if the shard of the catalog entry `key` seems to have no quorum. A hint for choosing among keys.
+  virtual bool is_likely_available(const std::string& /*key*/) { return true; }
 
   // Exempts the call from retention. `kept_fragments` are its fragment records with locations that never
   // expire.

@@ -6,6 +6,7 @@
 #include "index/row_losses.h"
 #include "index/rpc_methods.h"
 #include "index/search_table.h"
+#include "index/search_terms.h"
 #include "index/witness_choice.h"
 #include "index/write_marks.h"
 #include "runtime/synchronization.h"
@@ -117,6 +118,9 @@ Task<QuorumClient::Answers<Response>> QuorumClient::query_replicas(RpcMethod<Req
   const Timestamp start = context_.loop.get_monotonic_time();
   const std::shared_ptr<const ShardLayout> layout = layouts_.get_layout();
   Answers<Response> answers{.layout = layout, .requests = decltype(answers.requests)(context_.loop)};
+  if (session_failures_ && (shards & session_failures_->shards))
+    answers.failures = {shards & session_failures_->shards, session_failures_->error};
+  const ShardMask requested_shards = std::exchange(shards, shards & ~answers.failures.shards);
   auto& group = answers.requests;
   std::map<std::string, std::string> problems;
   for (const auto& [node, node_shards] : layout->node_shards) {
@@ -146,7 +150,7 @@ Task<QuorumClient::Answers<Response>> QuorumClient::query_replicas(RpcMethod<Req
     record_write_mark(context_, node, response->state());
     if (response->state().epoch() > layout->map.epoch()) {
       layouts_.update_layout(response->state().shard_map());
-      co_return co_await query_replicas(method, shards, std::move(make_request));
+      co_return co_await query_replicas(method, requested_shards, std::move(make_request));
     }
     const ShardMask requested = layout->get_shards(node) & shards;
     const ShardMask counted = requested & response->state().current_shards();
@@ -161,9 +165,11 @@ Task<QuorumClient::Answers<Response>> QuorumClient::query_replicas(RpcMethod<Req
   catch_up_wait += context_.loop.get_monotonic_time() - start + kCatchUpRetryDelay;
   if ((failed_shards & reachable.get_quorum_shards()) && catch_up_wait <= catch_up_timeout_) {
     co_await sleep_for(context_.loop, kCatchUpRetryDelay);
-    co_return co_await query_replicas(method, shards, std::move(make_request), catch_up_wait);
+    co_return co_await query_replicas(method, requested_shards, std::move(make_request), catch_up_wait);
   }
-  answers.failures = {failed_shards, make_quorum_error(*layout, failed_shards, problems)};
+  answers.failures.add_failures({failed_shards, make_quorum_error(*layout, failed_shards, problems)});
+  last_failed_shards_ = (last_failed_shards_ & ~shards) | failed_shards;
+  if (session_failures_) session_failures_->add_failures(answers.failures);
   answers.settled_shards = settled.get_quorum_shards();
   co_return answers;
 }
@@ -245,6 +251,7 @@ Task<ShardFailures> QuorumClient::write_rows(std::vector<pb::Row> rows, ShardMas
                 [&](const pb::Row& row) { return get_row_shards(row.key()) & answers.failures.shards; });
   if (const Status status = co_await log_written_rows(context_, rows, answers.answering_nodes); !status.ok())
     answers.failures.add_failures({shards, status});
+  if (session_failures_) session_failures_->add_failures(answers.failures);
   co_return answers.failures;
 }
 
@@ -283,19 +290,40 @@ Task<ShardMask> QuorumClient::find_unwitnessed_shards(Answers<pb::WriteRowsRespo
 }
 
 Task<StatusOr<pb::SearchResponse>> QuorumClient::search_calls(pb::SearchRequest request) {
-  const auto answers = co_await query_replicas(kSearchCalls, kAllShards, [&](ShardMask node_shards) {
+  auto answers = co_await query_replicas(kSearchCalls, kAllShards, [&](ShardMask node_shards) {
     request.set_shards(node_shards);
     return request;
   });
-  CO_RETURN_IF_ERROR(answers.failures.error);
+  if (answers.failures.shards == kAllShards) co_return answers.failures.error;
+  const auto is_missing = [&](const std::string& position) {
+    return get_leg_shard(decode_search_position(position).leg) & answers.failures.shards;
+  };
   std::vector<pb::SearchResponse> responses;
   responses.reserve(answers.responses.size());
-  for (const auto& [shards, response] : answers.responses) responses.push_back(response);
+  for (auto& [shards, response] : answers.responses) {
+    auto& positions = *response.mutable_positions();
+    positions.erase(std::remove_if(positions.begin(), positions.end(), is_missing), positions.end());
+    responses.push_back(std::move(response));
+  }
   co_return merge_search_responses(responses, request.limit());
 }
 
 ShardMask QuorumClient::choose_available_shard() {
-  return get_shard_bit(std::countr_zero(get_available_shards(*layouts_.get_layout())) % kShardCount);
+  const ShardMask predicted_shards = predict_available_shards();
+  const ShardMask shards =
+      predicted_shards != 0 ? predicted_shards : get_available_shards(*layouts_.get_layout());
+  return get_shard_bit(std::countr_zero(shards) % kShardCount);
+}
+
+ShardMask QuorumClient::predict_available_shards() {
+  return get_available_shards(*layouts_.get_layout()) & ~last_failed_shards_;
+}
+
+QuorumClient QuorumClient::start_session(Duration suspected_node_timeout) const {
+  QuorumClient session = *this;
+  session.suspected_node_timeout_ = suspected_node_timeout;
+  session.session_failures_.emplace();
+  return session;
 }
 
 ShardMask QuorumClient::get_available_shards(const ShardLayout& layout) const {

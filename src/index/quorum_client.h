@@ -55,11 +55,18 @@ class QuorumClient {
   Task<ShardFailures> write_rows(std::vector<pb::Row> rows, ShardMask coverage_shards = 0);
   Task<Status> write_records(std::vector<pb::Record> records);
   Task<RowSet> read_range(KeyRange range, ShardMask shards, size_t row_limit);
-  // Merges the responses for all shards.
+  // Merges the responses for the shards that have a quorum. Fails if none has.
   Task<StatusOr<pb::SearchResponse>> search_calls(pb::SearchRequest request);
 
-  // Returns one shard, if possible one with a quorum of unsuspected replicas.
+  // Returns one shard, if possible one of predict_available_shards.
   ShardMask choose_available_shard();
+  // The shards with a quorum of unsuspected replicas, whose last operation has not failed.
+  ShardMask predict_available_shards();
+
+  // Returns a client for one request that tolerates missing shards. Once a shard has failed, its operations
+  // fail at once, and get_session_failures has it.
+  QuorumClient start_session(Duration suspected_node_timeout) const;
+  const ShardFailures& get_session_failures() const { return *session_failures_; }
 
  private:
   template <typename Response>
@@ -81,6 +88,8 @@ class QuorumClient {
   Duration suspected_node_timeout_;
   Duration catch_up_timeout_;
   ShardLayoutCache layouts_;
+  ShardMask last_failed_shards_ = 0;
+  std::optional<ShardFailures> session_failures_;
   std::shared_ptr<const ClusterView> checked_view_;
   bool are_witnesses_required_ = false;  // In `checked_view_`.
 };
