@@ -11,6 +11,9 @@
 namespace callcap {
 namespace {
 
+// <net/if_arp.h> lacks ARPHRD_IP6GRE, and conflicts with <linux/if_arp.h>.
+constexpr unsigned kIpv6GreHardwareType = 823;
+
 struct LinkDescription {
   ifinfomsg header;
   Bytes attributes;
@@ -47,9 +50,14 @@ StatusOr<Link> query_link(const FileDescriptor& socket, const std::string& name)
     case ARPHRD_ETHER:
     case ARPHRD_LOOPBACK:
       return Link{kLinkTypeEthernet, type == ARPHRD_LOOPBACK, index_request.ifr_ifindex};
+    case kIpv6GreHardwareType:
+    case ARPHRD_IPGRE:
     case ARPHRD_NONE:
     case ARPHRD_PPP:
     case ARPHRD_RAWIP:
+    case ARPHRD_SIT:
+    case ARPHRD_TUNNEL:
+    case ARPHRD_TUNNEL6:
       return Link{kLinkTypeRawIp, false, index_request.ifr_ifindex};
     default:
       return absl::InvalidArgumentError(fmt::format(

@@ -23,7 +23,6 @@ class ObservationBatch {
     observation.interface_index = record.interface_index;
     observation.direction = record.is_egress ? Direction::kEgress : Direction::kIngress;
     const bool is_ethernet = link_type == kLinkTypeEthernet;
-    if (record.is_ethernet && !is_ethernet) observation.frame = observation.frame.subspan(ETH_HLEN);
     if (is_ethernet && record.vlan_type != hook::kNoVlan) insert_vlan_tag(record);
     if (record.udp_segment_size != 0) split_udp_aggregate(record.udp_segment_size, is_ethernet);
   }

@@ -215,7 +215,6 @@ class SocketSource final : public PacketSource {
     hook::RecordHeader record{.frame_size = static_cast<uint32_t>(frame.size()),
                               .interface_index = interface_index,
                               .is_egress = address.sll_pkttype == PACKET_OUTGOING,
-                              .is_ethernet = is_ethernet,
                               .vlan_tci = static_cast<uint16_t>(packet.hv1.tp_vlan_tci)};
     if (packet.tp_status & TP_STATUS_VLAN_VALID)
       record.vlan_type = packet.hv1.tp_vlan_tpid == ETH_P_8021AD ? hook::kVlan8021Ad : hook::kVlan8021Q;

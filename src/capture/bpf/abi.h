@@ -50,7 +50,7 @@ struct RecordHeader {
   __u32 frame_size : 22;
   __u32 interface_index : 6;
   __u32 is_egress : 1;
-  __u32 is_ethernet : 1;
+  __u32 : 1;
   __u32 vlan_type : 2;  // Of a tag that the kernel holds outside the frame.
   __u16 vlan_tci;
   __u16 udp_segment_size;  // Nonzero if the frame is a UDP GSO or GRO aggregate.

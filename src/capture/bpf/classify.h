@@ -347,9 +347,9 @@ __noinline int track_hep_sender(struct __sk_buff* skb, const struct Packet* pack
 }
 
 // Returns a ring index or kSkip. Sets `is_plain_udp` for UDP that is neither a tunnel nor inside one.
-static __always_inline int classify_frame(struct __sk_buff* skb, bool is_ethernet, bool* is_plain_udp) {
-  struct Packet packet = {};
-  int verdict = is_ethernet ? skip_ethernet(skb, &packet) : kEncapsulated;
+static __always_inline int classify_frame(struct __sk_buff* skb, __u32 offset, bool* is_plain_udp) {
+  struct Packet packet = {.offset = offset};
+  int verdict = constants.is_ethernet ? skip_ethernet(skb, &packet) : kEncapsulated;
   for (int depth = 0; depth < kMaxIpHeaderCount && verdict == kEncapsulated; ++depth) {
     verdict = classify_ip(skb, &packet);
     *is_plain_udp = depth == 0 && packet.protocol == IPPROTO_UDP;

@@ -15,7 +15,7 @@ static __always_inline bool is_unmirrored(const struct SharedState* state,
 // Returns the payload, of at least kRtpHeaderSize bytes, if the frame is RTP or RTCP in the common framing.
 static __always_inline const __u8* parse_plain_rtp(struct __sk_buff* skb, struct HookEndpoint* local,
                                                    struct HookEndpoint* remote) {
-  const __u32 network_offset = has_ethernet_header(skb) ? ETH_HLEN : 0;
+  const __u32 network_offset = constants.is_ethernet ? ETH_HLEN : get_frame_offset(skb);
   const void* network_header = (void*)(long)skb->data + network_offset;
   const void* end = (void*)(long)skb->data_end;
   const struct udphdr* udp;
@@ -85,7 +85,7 @@ __noinline int match_plain_rtp(struct __sk_buff* skb) {
 static __always_inline void capture_any_frame(struct __sk_buff* skb) {
   int ring = match_plain_rtp(skb);
   bool is_plain_udp = true;
-  if (ring == kUnmatchedRing) ring = classify_frame(skb, has_ethernet_header(skb), &is_plain_udp);
+  if (ring == kUnmatchedRing) ring = classify_frame(skb, get_frame_offset(skb), &is_plain_udp);
   if (ring == kSkip) return;
   const __u64 time_ns = bpf_ktime_get_ns();
   const bool is_copied = ring == kMediaRing ? copy_to_free_shard(skb, time_ns, is_plain_udp)

@@ -81,6 +81,7 @@ static __always_inline void copy_unit(__u8* destination, const __u8* source) {
 // Copies a frame of at most kMaxSmallFrameSize contiguous bytes without a helper call. Returns false for
 // other frames, and if the shard is locked or full.
 static __always_inline bool copy_small_udp_frame(struct __sk_buff* skb, __u32 shard_index, __u64 time_ns) {
+  if (get_frame_offset(skb) != 0) return false;
   const __u8* frame = (void*)(long)skb->data;
   const __u8* end = (void*)(long)skb->data_end;
   __u64 last_offset = skb->len - (__u64)kCopyUnit;
@@ -107,7 +108,7 @@ static __always_inline bool copy_small_udp_frame(struct __sk_buff* skb, __u32 sh
 // Returns a ReservationResult, which is kReserved if the frame was copied.
 __noinline int copy_to_shard(struct __sk_buff* skb, __u32 shard_index, __u64 time_ns, int is_plain_udp) {
   struct Reservation reservation;
-  const enum ReservationResult result = reserve_record(shard_index, skb->len, &reservation);
+  const enum ReservationResult result = reserve_record(shard_index, get_frame_size(skb), &reservation);
   if (result != kReserved) return result;
   write_record_header(skb, reservation.record, time_ns, is_plain_udp);
   const bool is_loaded = load_frame(skb, reservation.record, kMaxShardFrameSize);

@@ -6,6 +6,8 @@
 
 #include "maps.h"
 
+enum { kMaxLeftoverSize = 255 };
+
 // Rounds `size`, which is at most (2^bit_count - 1) * `unit`, up to a multiple of `unit`. bpf_ringbuf_reserve
 // accepts only a size that the verifier knows, so each bit of the result comes from a branch.
 static __always_inline __u64 round_up_to_constant(__u32 size, __u32 unit, int bit_count) {
@@ -25,19 +27,32 @@ static __always_inline __u64 get_size_class(__u32 size) {
   return kMaxRecordSize;
 }
 
-// An xfrm interface is raw IP, but a decrypted packet keeps the Ethernet header of its ESP packet.
-__noinline int has_leftover_ethernet_header(struct __sk_buff* skb) {
-  __u64 network_header = 0;
+// A packet on a tunnel interface can keep outer headers before its IP header: Ethernet on xfrm, and IP and
+// GRE on GRE. Returns their size. Such a packet has no padding, so the size follows from the IP header's
+// length.
+__noinline int get_leftover_size(struct __sk_buff* skb) {
+  __u64 header = 0;
   __u64 candidate = 0;
-  bpf_skb_load_bytes_relative(skb, 0, &network_header, sizeof(network_header), BPF_HDR_START_NET);
-  bpf_skb_load_bytes(skb, 0, &candidate, sizeof(candidate));
-  if (candidate == network_header) return false;
-  bpf_skb_load_bytes(skb, ETH_HLEN, &candidate, sizeof(candidate));
-  return candidate == network_header;
+  bpf_skb_load_bytes_relative(skb, 0, &header, sizeof(header), BPF_HDR_START_NET);
+  const __u16* words = (const __u16*)&header;
+  const __u32 size = skb->protocol == bpf_htons(ETH_P_IPV6) ? 40 + bpf_ntohs(words[2]) : bpf_ntohs(words[1]);
+  const __u32 offset = skb->len - size;
+  if (offset == 0 || offset > kMaxLeftoverSize) return 0;
+  bpf_skb_load_bytes(skb, offset, &candidate, sizeof(candidate));
+  return candidate == header ? offset : 0;
 }
 
-static __always_inline bool has_ethernet_header(struct __sk_buff* skb) {
-  return constants.is_ethernet || (!constants.is_egress && has_leftover_ethernet_header(skb));
+// The offset from which the hook parses and copies.
+static __always_inline __u32 get_frame_offset(struct __sk_buff* skb) {
+  if (constants.is_ethernet) return 0;
+  __u32 offset = get_leftover_size(skb);
+  // The verifier knows no bound of a global function's result.
+  barrier_var(offset);
+  return offset & kMaxLeftoverSize;
+}
+
+static __always_inline __u32 get_frame_size(struct __sk_buff* skb) {
+  return skb->len - get_frame_offset(skb);
 }
 
 static __always_inline void write_record_header(struct __sk_buff* skb, struct RecordHeader* record,
@@ -45,10 +60,9 @@ static __always_inline void write_record_header(struct __sk_buff* skb, struct Re
   const __u32 vlan_type = skb->vlan_proto == bpf_htons(ETH_P_8021AD) ? kVlan8021Ad : kVlan8021Q;
   *record = (struct RecordHeader){
       .time_ns = time_ns,
-      .frame_size = skb->len,
+      .frame_size = get_frame_size(skb),
       .interface_index = constants.interface_index,
       .is_egress = constants.is_egress,
-      .is_ethernet = has_ethernet_header(skb),
       .vlan_type = skb->vlan_present ? vlan_type : kNoVlan,
       .vlan_tci = skb->vlan_tci,
       .udp_segment_size = is_plain_udp ? skb->gso_size : 0,
@@ -57,16 +71,17 @@ static __always_inline void write_record_header(struct __sk_buff* skb, struct Re
 
 // Copies the frame, which need not be contiguous, after `record`. Returns false if it exceeds `capacity`.
 static __always_inline bool load_frame(struct __sk_buff* skb, struct RecordHeader* record, __u64 capacity) {
-  __u64 last_index = *(volatile __u32*)&skb->len - 1ull;
+  const __u32 offset = get_frame_offset(skb);
+  __u64 last_index = *(volatile __u32*)&skb->len - offset - 1ull;
   barrier_var(last_index);
-  return last_index < capacity && bpf_skb_load_bytes(skb, 0, record + 1, last_index + 1) == 0;
+  return last_index < capacity && bpf_skb_load_bytes(skb, offset, record + 1, last_index + 1) == 0;
 }
 
 // Returns false if the ring has no space.
 __noinline int copy_to_ring_buffer(struct __sk_buff* skb, __u32 ring, __u64 time_ns, int is_plain_udp) {
   void* buffer = bpf_map_lookup_elem(&ring_buffers, &ring);
   if (!buffer) return false;
-  const __u64 record_size = get_size_class(sizeof(struct RecordHeader) + skb->len);
+  const __u64 record_size = get_size_class(sizeof(struct RecordHeader) + get_frame_size(skb));
   if (record_size <= sizeof(struct RecordHeader)) return false;
   struct RecordHeader* record = bpf_ringbuf_reserve(buffer, record_size, 0);
   if (!record) return false;
