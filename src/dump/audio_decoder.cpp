@@ -5,6 +5,7 @@
 #include <opus/opus.h>
 #include <spandsp.h>
 
+#include "dump/amr_decoder.h"
 #include "protocol/text.h"
 
 namespace callcap {
@@ -123,6 +124,7 @@ StatusOr<std::unique_ptr<AudioDecoder>> create_audio_decoder(std::string_view co
   if (has_name("PCMA")) return std::make_unique<G711Decoder>(decode_a_law);
   if (has_name("G722")) return std::make_unique<G722Decoder>();
   if (has_name("G729")) return G729Decoder::create_decoder();
+  if (has_name("AMR") || has_name("AMR-WB")) return create_amr_decoder(has_name("AMR-WB"));
   if (has_name("opus")) return std::make_unique<OpusAudioDecoder>();
   return absl::InvalidArgumentError(fmt::format("there is no decoder for {}", codec));
 }

@@ -40,12 +40,11 @@ MessageResult MediaContext::handle_message(const TransportMessage& message) {
   if (hep) decompress_hep_payload(*hep, decompressed);
   const std::string_view content = hep ? hep->payload : message.text;
   for (const SdesKey& sdes : find_sdes_keys(content)) {
-    const auto is_known = [&](const SrtpCipher& cipher) {
-      return cipher.get_key() == sdes.key && cipher.get_variant() == sdes.variant;
-    };
-    if (ciphers_.size() < kMaxKeyCount && std::ranges::none_of(ciphers_, is_known))
-      ciphers_.emplace_back(sdes.key, sdes.variant);
+    if (sdes.is_authenticated() && ciphers_.size() < kMaxKeyCount &&
+        std::ranges::count(ciphers_, sdes, &SrtpCipher::get_sdes_key) == 0)
+      ciphers_.emplace_back(sdes.key, sdes.variant, sdes.long_mki_size);
   }
+  unauthenticated_srtp_.add_message(content);
   for (const SdpMedia& media : parse_sdp(content, /*keeps_rtp_maps=*/false).media) {
     srtp_modes_[media.rtp.port] = media.is_encrypted           ? SrtpMode::kRequired
                                   : media.has_crypto_attribute ? SrtpMode::kOptional
@@ -72,6 +71,7 @@ std::optional<Bytes> MediaContext::read_rtp_packet(const PacketView& view, bool 
   const auto has_mode = [&](SrtpMode mode) { return std::ranges::count(modes, mode) != 0; };
   if (is_encrypted || has_mode(SrtpMode::kOptional) || has_mode(SrtpMode::kRequired)) {
     if (std::optional<Bytes> packet = decrypt_rtp_packet(view)) return packet;
+    if (std::optional<Bytes> packet = unauthenticated_srtp_.decrypt_packet(view)) return packet;
   }
   // Optional SRTP can precede the answer that has its key.
   const bool allows_plaintext =

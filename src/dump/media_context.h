@@ -5,6 +5,7 @@
 
 #include "dump/packet_merger.h"
 #include "dump/packet_view.h"
+#include "dump/unauthenticated_srtp.h"
 #include "protocol/message_extractor.h"
 #include "protocol/srtp.h"
 
@@ -60,6 +61,7 @@ class MediaContext : private MessageSink {
   std::set<std::pair<uint8_t, std::string>> payload_types_;
   std::array<std::optional<uint32_t>, 256> event_clock_rates_;  // By payload type.
   std::vector<SrtpCipher> ciphers_;
+  UnauthenticatedSrtp unauthenticated_srtp_;
   std::map<uint16_t, SrtpMode> srtp_modes_;  // By port, from its latest SDP. A NAT changes the address.
   bool has_sdp_response_ = false;
   std::map<RtpStreamKey, EncryptedStream> streams_;

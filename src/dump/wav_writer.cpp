@@ -147,8 +147,7 @@ AudioDecoder* WavWriter::find_decoder(Source& source, uint8_t payload_type) cons
   if (!decoder) {
     // Legs can give one dynamic payload type to different codecs.
     std::string codec(find_payload_format("", payload_type, /*is_sent=*/false).codec);
-    for (const std::string& name :
-         {source.codec, std::string("opus"), std::string("pcmu"), std::string("pcma")}) {
+    for (const char* name : {source.codec.c_str(), "opus", "amr-wb", "amr", "pcmu", "pcma"}) {
       if (codec.empty() && context_.has_payload_type(payload_type, name)) codec = name;
     }
     auto created = create_audio_decoder(codec);

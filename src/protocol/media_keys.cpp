@@ -8,14 +8,14 @@
 namespace callcap {
 namespace {
 
-// Returns an invalid key for an unknown suite.
+// Returns a key without a size for an unknown suite.
 SrtpKey make_suite_key(std::string_view suite) {
   if (suite == "AEAD_AES_128_GCM") return {16, 16};
   if (suite == "AEAD_AES_256_GCM") return {32, 16};
   if (suite == "AEAD_AES_128_GCM_8") return {16, 8};
   if (suite == "AEAD_AES_256_GCM_8") return {32, 8};
   const uint8_t tag_size = suite.ends_with("_HMAC_SHA1_80") ? 10 : suite.ends_with("_HMAC_SHA1_32") ? 4 : 0;
-  if (tag_size == 0) return {};
+  if (tag_size == 0 && !suite.ends_with("_NULL_AUTH")) return {};
   if (suite.starts_with("AES_CM_128") || suite.starts_with("F8_128") || suite.starts_with("NULL_"))
     return {16, tag_size};
   if (suite.starts_with("AES_192_CM") || suite.starts_with("AES_CM_192")) return {24, tag_size};
@@ -24,36 +24,48 @@ SrtpKey make_suite_key(std::string_view suite) {
 }
 
 // The session parameters follow the keys (RFC 4568, section 6.3).
-SrtpVariant get_variant(std::string_view suite, std::string_view session_parameters) {
-  bool is_unencrypted = suite.starts_with("NULL_");
-  while (!session_parameters.empty())
-    is_unencrypted |= text::equals_ignoring_case(text::take_word(session_parameters), "UNENCRYPTED_SRTP");
-  if (is_unencrypted && !suite.starts_with("AEAD_")) return SrtpVariant::kUnencrypted;
-  return suite.starts_with("F8_") ? SrtpVariant::kF8 : SrtpVariant::kStandard;
+bool has_session_parameter(std::string_view parameters, std::string_view name) {
+  while (!parameters.empty()) {
+    if (text::equals_ignoring_case(text::take_word(parameters), name)) return true;
+  }
+  return false;
 }
 
-// `parameters` is "inline:<key and salt>[|<lifetime>][|<MKI>:<size>]". Returns false if `key` is unusable.
-bool parse_key_parameters(std::string_view parameters, SrtpKey& key) {
+SdesKey make_empty_key(std::string_view suite, std::string_view session_parameters) {
+  SdesKey sdes{make_suite_key(suite)};
+  if (sdes.key.is_gcm()) return sdes;
+  if (suite.starts_with("F8_")) sdes.variant = SrtpVariant::kF8;
+  if (suite.starts_with("NULL_") || has_session_parameter(session_parameters, "UNENCRYPTED_SRTP"))
+    sdes.variant = SrtpVariant::kUnencrypted;
+  if (has_session_parameter(session_parameters, "UNAUTHENTICATED_SRTP")) sdes.key.tag_size = 0;
+  return sdes;
+}
+
+// `parameters` is "inline:<key and salt>[|<lifetime>][|<MKI>:<size>]". Returns false if `sdes` is unusable.
+bool parse_key_parameters(std::string_view parameters, SdesKey& sdes) {
+  constexpr size_t kMaxMkiSize = 128;
+  SrtpKey& key = sdes.key;
   text::take_until(parameters, ':');
   std::string encoded(text::take_until(parameters, '|'));
   std::erase(encoded, '\\');
   std::string bytes;
-  if (!absl::Base64Unescape(encoded, &bytes) || bytes.size() != key.cipher_key_size + key.get_salt_size())
+  if (key.cipher_key_size == 0 || !absl::Base64Unescape(encoded, &bytes) ||
+      bytes.size() != key.cipher_key_size + key.get_salt_size())
     return false;
   std::ranges::copy(bytes, key.key_and_salt.begin());
   parameters.remove_prefix(parameters.find('|') + 1);
   const uint32_t mki = text::parse_number<uint32_t>(text::take_until(parameters, ':')).value_or(0);
-  key.mki_size = text::parse_number<uint8_t>(parameters).value_or(0);
-  if (!key.is_valid()) return false;
+  const uint8_t mki_size = text::parse_number<uint8_t>(parameters).value_or(0);
+  (mki_size <= key.mki.size() ? key.mki_size : sdes.long_mki_size) = mki_size;
   for (size_t index = 0; index < key.mki_size; ++index) key.mki[key.mki_size - 1 - index] = mki >> 8 * index;
-  return true;
+  return mki_size <= kMaxMkiSize;
 }
 
 }  // namespace
 
 std::vector<SdesKey> find_sdes_keys(std::string_view text) {
   constexpr std::string_view kAttribute = "a=crypto:";
-  constexpr size_t kMaxLineSize = 512;
+  constexpr size_t kMaxLineSize = 1024;
   std::vector<SdesKey> keys;
   while (!text.empty()) {
     const void* start = memmem(text.data(), text.size(), kAttribute.data(), kAttribute.size());
@@ -64,12 +76,11 @@ std::vector<SdesKey> find_sdes_keys(std::string_view text) {
     text::take_word(line);
     const std::string suite = absl::AsciiStrToUpper(std::string(text::take_word(line)));
     for (std::string_view parameters = text::take_word(line); !parameters.empty();) {
-      SrtpKey key = make_suite_key(suite);
-      if (!parse_key_parameters(text::take_until(parameters, ';'), key)) continue;
-      const SrtpVariant variant = get_variant(suite, line);
-      keys.push_back({key, variant});
-      if (key.cipher_key_size == 24 && variant == SrtpVariant::kStandard)
-        keys.push_back({key, SrtpVariant::kLibsrtpAes192});
+      SdesKey sdes = make_empty_key(suite, line);
+      if (!parse_key_parameters(text::take_until(parameters, ';'), sdes)) continue;
+      keys.push_back(sdes);
+      if (sdes.key.cipher_key_size == 24 && sdes.variant == SrtpVariant::kStandard && sdes.is_authenticated())
+        keys.push_back({sdes.key, SrtpVariant::kLibsrtpAes192, sdes.long_mki_size});
     }
   }
   return keys;
@@ -77,8 +88,8 @@ std::vector<SdesKey> find_sdes_keys(std::string_view text) {
 
 std::vector<SrtpKey> find_srtp_keys(std::string_view text) {
   std::vector<SrtpKey> keys;
-  for (const auto& [key, variant] : find_sdes_keys(text)) {
-    if (variant == SrtpVariant::kStandard) keys.push_back(key);
+  for (const SdesKey& sdes : find_sdes_keys(text)) {
+    if (sdes == SdesKey{sdes.key} && sdes.is_authenticated()) keys.push_back(sdes.key);
   }
   return keys;
 }

@@ -19,11 +19,16 @@ enum class SrtpVariant : uint8_t {
 struct SdesKey {
   SrtpKey key;
   SrtpVariant variant = SrtpVariant::kStandard;
+  uint8_t long_mki_size =
+      0;  // Of a key identifier that does not fit into `key`. It is skipped, not compared.
+
+  bool is_authenticated() const { return key.tag_size != 0; }
+  bool operator==(const SdesKey&) const = default;
 };
 
 // Returns the keys of the "a=crypto" lines with a supported suite anywhere in `text`, which may be JSON.
 std::vector<SdesKey> find_sdes_keys(std::string_view text);
-// Returns those of them with the standard variant.
+// Returns those of them that a stored block can use.
 std::vector<SrtpKey> find_srtp_keys(std::string_view text);
 
 }  // namespace callcap

@@ -22,7 +22,8 @@ const EVP_CIPHER* get_cipher(size_t key_size, bool is_gcm) {
 
 }  // namespace
 
-SrtpCipher::SrtpCipher(const SrtpKey& key, SrtpVariant variant) : key_(key), variant_(variant) {
+SrtpCipher::SrtpCipher(const SrtpKey& key, SrtpVariant variant, uint8_t long_mki_size)
+    : key_(key), variant_(variant), long_mki_size_(long_mki_size) {
   enum Label : uint8_t { kCipherKey, kAuthenticationKey, kSalt };
   const size_t master_key_size = variant == SrtpVariant::kLibsrtpAes192 ? 32 : key.cipher_key_size;
   CALLCAP_CHECK(EVP_EncryptInit_ex2(context_.get(), get_cipher(master_key_size, false),
@@ -59,7 +60,7 @@ bool SrtpCipher::decrypt_body(const RtpFixedHeader& header, uint32_t index, Byte
                               uint8_t* plaintext) {
   if (body.size() < get_trailer_size()) return false;
   const ByteView ciphertext = body.first(body.size() - get_trailer_size());
-  const uint8_t* trailer = &body[ciphertext.size()];
+  const uint8_t* trailer = body.data() + ciphertext.size();
   if (std::memcmp(key_.mki.data(), trailer + (key_.is_gcm() ? key_.tag_size : 0), key_.mki_size) != 0)
     return false;
   if (key_.is_gcm()) {
@@ -68,8 +69,8 @@ bool SrtpCipher::decrypt_body(const RtpFixedHeader& header, uint32_t index, Byte
     return run_gcm(header, index, ciphertext, plaintext, tag, /*encrypts=*/false);
   }
   transform_body(header, index, ciphertext, plaintext);
-  return std::memcmp(finish_tag(hash_packet(header, ciphertext), index).data(), trailer + key_.mki_size,
-                     key_.tag_size) == 0;
+  return std::memcmp(finish_tag(hash_packet(header, ciphertext), index).data(),
+                     body.last(key_.tag_size).data(), key_.tag_size) == 0;
 }
 
 void SrtpCipher::encrypt_body(const RtpFixedHeader& header, uint32_t index, ByteView plaintext,

@@ -24,16 +24,18 @@ class SrtpCipher {
   // 23 hours of packets of 20 ms.
   static constexpr uint32_t kMaxRolloverCount = 64;
 
-  // `key` must be valid.
-  explicit SrtpCipher(const SrtpKey& key, SrtpVariant variant = SrtpVariant::kStandard);
+  // `key` must be valid, or a result of find_sdes_keys.
+  explicit SrtpCipher(const SrtpKey& key, SrtpVariant variant = SrtpVariant::kStandard,
+                      uint8_t long_mki_size = 0);
 
   const SrtpKey& get_key() const { return key_; }
-  SrtpVariant get_variant() const { return variant_; }
-  size_t get_trailer_size() const { return key_.mki_size + key_.tag_size; }
+  SdesKey get_sdes_key() const { return {key_, variant_, long_mki_size_}; }
+  size_t get_trailer_size() const { return key_.mki_size + long_mki_size_ + key_.tag_size; }
 
   // `plaintext` has get_trailer_size() bytes less than `body`. Returns true only if encrypt_body would give
   // `body` again.
   bool decrypt_body(const RtpFixedHeader& header, uint32_t index, ByteView body, uint8_t* plaintext);
+  // Requires a `long_mki_size` of 0.
   void encrypt_body(const RtpFixedHeader& header, uint32_t index, ByteView plaintext, uint8_t* body);
   // Returns nothing if the packet has another key.
   std::optional<uint32_t> find_index(const RtpFixedHeader& header, ByteView body);
@@ -58,6 +60,7 @@ class SrtpCipher {
 
   SrtpKey key_;
   SrtpVariant variant_;
+  uint8_t long_mki_size_;
   Context context_{EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free};
   Context f8_iv_context_{nullptr, EVP_CIPHER_CTX_free};
   Block salt_{};

@@ -1,5 +1,6 @@
 #include "dump/wav_writer.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <opus/opus.h>
 
@@ -348,6 +349,63 @@ TEST_P(WavFallbackTest, RelayOutputReplacesAnEncryptedPartyOnlyWithoutItsKey) {
 
 INSTANTIATE_TEST_SUITE_P(, WavFallbackTest, testing::Bool());
 
+class WavKeyParameterTest : public WavWriterTest {
+ protected:
+  // Sends 2 s across a rollover of the sequence number. `mki_and_tag` replaces the tag, which `{}` stands
+  // for.
+  void send_audio(const std::string& mki_and_tag) {
+    pb::MediaHop& hop = add_hop(1, 2, "callee_to_caller", 0, 2 * kSecond);
+    hop.set_is_encrypted(true);
+    hop.set_has_srtp_keys(true);
+    for (uint32_t index = 0; index < 100; ++index) {
+      std::string packet = make_rtp_payload(1, 65'500 + index, 0x90);
+      const size_t size = packet.size();
+      traffic::SrtpSender(std::string(30, 0)).protect_packet(65'500 + index, packet);
+      packet = packet.substr(0, size) + fmt::format(fmt::runtime(mki_and_tag), packet.substr(size));
+      call.send_packet(1, 2, 10 + index * 20 * kMillisecond, packet, 0);
+    }
+  }
+
+  void send_sdp(int host, const std::string& crypto) {
+    call.send_packet(
+        1, 2, host,
+        fmt::format(
+            "SIP/2.0 200 OK\r\n\r\nc=IN IP4 198.18.0.{}\r\nm=audio {} RTP/SAVP 0\r\na=crypto:1 {}\r\n", host,
+            5000 + host, crypto),
+        0);
+  }
+
+  const std::string key_ = " inline:" + std::string(40, 'A');
+  const std::string other_key_ = " inline:" + std::string(40, 'B');
+};
+
+TEST_F(WavKeyParameterTest, PlaysSrtpWithALongKeyIdentifier) {
+  send_sdp(1, "AES_CM_128_HMAC_SHA1_80" + other_key_ + "|2^20|7:32;" + key_.substr(1) + "|2^20|" +
+                  std::string(70, '9') + ":32");
+  send_audio(std::string(32, 'm') + "{}");
+  write_file(0);
+  EXPECT_EQ(count_samples(15996, 1), 16000);
+}
+
+TEST_F(WavKeyParameterTest, PlaysSrtpWithoutATagWithTheSendersKey) {
+  send_sdp(1, "AES_CM_128_NULL_AUTH" + key_);
+  send_sdp(2, "AES_CM_128_HMAC_SHA1_80" + other_key_ + " UNAUTHENTICATED_SRTP");
+  send_audio("");
+  write_file(0);
+  EXPECT_EQ(count_samples(15996, 1), 16000);
+}
+
+TEST_F(WavKeyParameterTest, OfferedKeyWithoutATagIsNotUsedUnlessItIsAccepted) {
+  send_sdp(1, "AES_CM_128_NULL_AUTH" + other_key_);
+  send_sdp(2, "AES_CM_128_HMAC_SHA1_80" + other_key_);
+  send_audio("{}");
+  WavWriter writer(call.manifest, select_audio_hops(call.manifest, 0).value(),
+                   [](ByteView) { return absl::OkStatus(); });
+  for (auto& [slice, fragments] : call.finish_fragments())
+    ASSERT_TRUE(writer.add_slice(std::move(fragments)).ok());
+  EXPECT_THAT(get_message(writer.finish_audio()), testing::HasSubstr("no key"));
+}
+
 // The parameter is the hop's `is_encrypted`, which is that of one of its SDP exchanges.
 class WavOptionalSrtpTest : public WavWriterTest, public testing::WithParamInterface<bool> {};
 
@@ -565,7 +623,7 @@ TEST_F(WavWriterTest, DecodesG711WithADynamicPayloadType) {
 }
 
 TEST_F(WavWriterTest, RefusesHopsThatItCannotDecode) {
-  add_hop(1, 2, "caller_to_callee").set_codec("AMR");
+  add_hop(1, 2, "caller_to_callee").set_codec("EVS");
   add_hop(3, 2, "callee_to_caller").set_is_encrypted(true);
   for (const uint32_t hop_number : {0, 1, 2, 3})
     EXPECT_FALSE(select_audio_hops(call.manifest, hop_number).ok());
@@ -582,6 +640,13 @@ std::string encode_tone(std::string_view codec) {
     pcm.push_back(kToneAmplitude * std::sin(kToneRadiansPerSample * pcm.size()));
   if (codec == "G722") return traffic::transcode_g722(pcm).frames;
   if (codec == "G729") return traffic::transcode_g729(pcm, /*has_vad=*/false).frames;
+  if (codec == "AMR") {
+    const std::string frames = traffic::transcode_amr(pcm, true, false).frames;
+    std::string payloads;
+    for (size_t size = frames.size() / kTonePacketCount, offset = 0; offset < frames.size(); offset += size)
+      payloads += '\xf0' + frames.substr(offset, size);
+    return payloads;
+  }
   OpusEncoder* encoder = opus_encoder_create(8000, 1, OPUS_APPLICATION_VOIP, nullptr);
   opus_encoder_ctl(encoder, OPUS_SET_VBR(0));
   opus_encoder_ctl(encoder, OPUS_SET_BITRATE(24000));
@@ -603,7 +668,7 @@ TEST_P(WavCodecTest, DecodesAReorderedToneWithItsLevelAndPhase) {
   hop.set_is_encrypted(is_encrypted);
   hop.set_has_srtp_keys(is_encrypted);
   call.send_packet(1, 2, 0,
-                   "INVITE sip:a SIP/2.0\r\n\r\na=rtpmap:111 OPUS/48000/2\r\n"
+                   "INVITE sip:a SIP/2.0\r\n\r\na=rtpmap:111 OPUS/48000/2\r\na=rtpmap:97 AMR/8000\r\n"
                    "a=crypto:1 AES_CM_128_HMAC_SHA1_80 inline:" +
                        std::string(40, 'A') + "\r\n");
   const std::string payloads = encode_tone(codec);
@@ -613,6 +678,7 @@ TEST_P(WavCodecTest, DecodesAReorderedToneWithItsLevelAndPhase) {
     std::string packet = make_rtp_payload(1, codec == "opus" ? 6 * index : index);
     packet.replace(1, 3,
                    {static_cast<char>(codec == "opus"   ? 111
+                                      : codec == "AMR"  ? 97
                                       : codec == "G722" ? 9
                                                         : 18),
                     0, static_cast<char>(index)});
@@ -629,7 +695,7 @@ TEST_P(WavCodecTest, DecodesAReorderedToneWithItsLevelAndPhase) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, WavCodecTest,
-                         testing::Combine(testing::Values("G722", "G729", "opus"), testing::Bool()));
+                         testing::Combine(testing::Values("G722", "G729", "opus", "AMR"), testing::Bool()));
 
 }  // namespace
 }  // namespace callcap::test
