@@ -111,6 +111,7 @@ function createMediaCards(actions) {
       'The media path and findings come with the seal.'),
     !actions.isProvisional && createCard('Media path', manifest.media_path.length ?
       [createMediaDiagram(manifest), createHopTable(manifest.media_path, (hop) => actions.createPlayButton(hop)),
+        manifest.fax && createHtml('p', {class: 'fax'}, `Fax ${manifest.fax.outcome}: ${manifest.fax.message}.`),
         actions.mayReadMedia && explainUnplayableHops(manifest.media_path)] :
       createHtml('p', {class: 'empty'}, 'No node saw RTP of this call.')),
     !actions.isProvisional && createCard('Timeline', createTimeline(manifest)),

@@ -12,6 +12,7 @@ export const FINDING_TITLES = {
   foreign_stream: 'Another call’s stream on this port',
   packet_loss: 'Packet loss',
   late_packets: 'Late packets',
+  fax_failed: 'Fax failed',
   relay_error: 'Relay error',
 };
 

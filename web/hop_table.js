@@ -37,7 +37,7 @@ export function createHopTable(hops, createPlayButton) {
       [hop.codec, hop.media_type !== 'audio' && ` (${hop.media_type})`, ' ', hop.is_encrypted && createBadge('SRTP', 'neutral')],
       [...counts].map(formatCount).join(' → '),
       `${(hop.reported ?? last).loss_percent.toFixed(1)}%`,
-      `${last.jitter_ms.toFixed(1)} ms`,
+      hop.codec !== 'T.38' && `${last.jitter_ms.toFixed(1)} ms`,
       (hop.reported ?? last).mos?.toFixed(1),
       createHtml('small', {class: 'muted wrapping'}, describeFeedback(hop)),
       hop.is_playable && createPlayButton(index + 1),

@@ -83,6 +83,7 @@ interface Manifest {
   possible_gaps: Gap[];
   findings: Finding[];
   media_path: MediaHop[];
+  fax: {outcome: 'completed' | 'failed' | 'unknown', page_count: number, message: string} | null;
   related_calls: {call_id: string; evidence: string}[];
 }
 

@@ -133,7 +133,7 @@ std::vector<std::string> make_hop_row(const Json& hop, size_t number, const Json
           get_text(hop, "codec"),
           sent_count.empty() || sent_count == count ? count : count + '/' + sent_count,
           fmt::format("{:.1f}%", quality.at("loss_percent").get<double>()),
-          fmt::format("{:.1f} ms", last.at("jitter_ms").get<double>()),
+          hop.at("codec") == "T.38" ? "" : fmt::format("{:.1f} ms", last.at("jitter_ms").get<double>()),
           hop.at("is_broken") || quality.at("mos").is_null()
               ? ""
               : fmt::format("{:.1f}", quality.at("mos").get<double>()),
@@ -163,6 +163,8 @@ std::string render_call_report(const Json& manifest, const ReportOptions& option
   if (options.includes_message_text) add_section("Messages", render_messages(ladder));
   const bool is_sealed = manifest.at("state") == "sealed";
   if (is_sealed) add_section("Media path", render_media_path(manifest));
+  if (const Json fax = manifest.value("fax", Json()); is_sealed && !fax.is_null())
+    add_section("Fax", fmt::format("  {}: {}\n", get_text(fax, "outcome"), get_text(fax, "message")));
   // Last, so that they stay on the screen.
   add_section("Gaps", render_gaps(manifest.at("gaps")));
   if (const Json gaps = manifest.value("possible_gaps", Json::array()); !gaps.empty())

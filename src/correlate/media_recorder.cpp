@@ -313,6 +313,8 @@ void MediaRecorder::analyze_packet(Stream& stream, const Observation& observatio
       stream.recent_position = copies_.add_packet(fingerprint, stream.id.index, stream.recent_position, {});
     }
     if (stream.key.kind == StreamKind::kRtcp) count_rtcp_reports(stream, frame.payload, state_.now);
+    if (stream.key.kind == StreamKind::kUdp)
+      stream.errors.lost_packet_count += stream.fax_statistics.add_packet(frame.payload, state_.now);
   }
 }
 

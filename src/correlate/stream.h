@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "attribution/stream_history.h"
+#include "correlate/fax_statistics.h"
 #include "correlate/stream_statistics.h"
 #include "slicing/log_format.h"
 
@@ -44,6 +45,7 @@ struct Stream : PacketState {
   ErrorCounters errors;
   RtpStatistics rtp_statistics;
   RtcpStatistics rtcp_statistics;
+  FaxStatistics fax_statistics;
   std::vector<Timestamp> icmp_times;
 
   bool is_queued = false;      // For evaluation of its ranges.
@@ -60,8 +62,9 @@ struct Stream : PacketState {
   void serialize(auto& archive) {
     archive(id);
     if (id.generation == 0) return;
-    archive(static_cast<PacketState&>(*this), errors, rtp_statistics, rtcp_statistics, icmp_times, is_queued,
-            is_pinned, needed_until, has_shed_filter, shed_until, header_hash, is_in_hash_index);
+    archive(static_cast<PacketState&>(*this), errors, rtp_statistics, rtcp_statistics, fax_statistics,
+            icmp_times, is_queued, is_pinned, needed_until, has_shed_filter, shed_until, header_hash,
+            is_in_hash_index);
   }
 };
 

@@ -276,6 +276,13 @@ void StreamReporter::report_range(const Stream& stream, size_t range_index) {
     rtcp.set_report_count(errors.report_count - range.start_errors.report_count);
     rtcp.set_report_block_count(errors.report_block_count - range.start_errors.report_block_count);
     stream.rtcp_statistics.fill_summary(from_proto(record.range()), rtcp);
+  } else if (stream.key.kind == StreamKind::kUdp) {
+    pb::FaxSummary fax;
+    fax.set_lost_packet_count(std::max(0, errors.lost_packet_count - range.start_errors.lost_packet_count));
+    stream.fax_statistics.fill_summary(from_proto(record.range()), fax);
+    // Other UDP can look like UDPTL, but not like a T.30 frame.
+    if (record.media_type() == "image" || fax.signals().find_first_not_of('\xff') != std::string::npos)
+      *record.mutable_fax() = std::move(fax);
   }
 }
 

@@ -7,6 +7,7 @@
 
 #include "findings/consultations.h"
 #include "findings/faults.h"
+#include "findings/fax.h"
 #include "findings/signaling_delay.h"
 #include "records/conversions.h"
 
@@ -140,6 +141,13 @@ void add_findings(pb::Manifest& manifest) {
       finding.set_message(finding.message() + ", during a consultation");
       if (std::ranges::none_of(findings, is_same)) findings.push_back(std::move(finding));
     }
+  }
+  if (const std::optional<FaxOutcome> fax = find_fax_outcome(manifest);
+      fax && fax->kind == FaxOutcome::Kind::kFailed) {
+    pb::Finding& finding = findings.emplace_back();
+    finding.set_kind("fax_failed");
+    finding.set_message("the T.38 fax failed: " + fax->message);
+    *finding.mutable_range() = to_proto(fax->range);
   }
   std::ranges::stable_sort(findings, {}, get_kind_rank);
   for (pb::Finding& finding : findings) *manifest.add_findings() = std::move(finding);

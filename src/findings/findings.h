@@ -18,7 +18,8 @@ inline constexpr std::string_view kFindingKinds[] = {"no_audio",
                                                      "foreign_stream",
                                                      "packet_loss",
                                                      "late_packets",
-                                                     "relay_error"};
+                                                     "relay_error",
+                                                     "fax_failed"};
 
 // Replaces manifest.findings and manifest.media_path with a pure function of its legs, streams, events and
 // gaps.

@@ -9,6 +9,7 @@
 
 #include "base/address.h"
 #include "base/observation.h"
+#include "findings/fax.h"
 #include "findings/leg_graph.h"
 #include "findings/leg_roles.h"
 #include "findings/reported_loss.h"
@@ -52,7 +53,7 @@ const char* get_direction_name(const LegGraph& graph, const pb::Record& record) 
 
 bool is_playable_codec(const pb::MediaHop& hop, const std::string& codec) {
   const auto is_codec = [&](const char* name) { return strcasecmp(codec.c_str(), name) == 0; };
-  return std::ranges::any_of(std::array{"PCMU", "PCMA", "G722", "G729", "opus"}, is_codec) &&
+  return std::ranges::any_of(std::array{"PCMU", "PCMA", "G722", "G729", "opus", "AMR", "AMR-WB"}, is_codec) &&
          (!hop.is_encrypted() || hop.has_srtp_keys());
 }
 
@@ -106,7 +107,11 @@ void add_to_observation(const pb::Manifest& manifest, const pb::Record& record,
   observation.set_forwarded_packet_count(observation.forwarded_packet_count() +
                                          std::min(packet_count, stream.forwarded_packet_count()));
   const StreamQuality quality = get_stream_quality(manifest, record);
-  observation.set_network_lost_count(observation.network_lost_count() + quality.network_lost_count);
+  const bool counts_fax_loss =
+      stream.has_fax() && (get_gap_times(manifest, record.node()) & active_times).is_empty();
+  observation.set_network_lost_count(
+      observation.network_lost_count() +
+      (counts_fax_loss ? stream.fax().lost_packet_count() : quality.network_lost_count));
   merge_windows(quality.windows, observation);
 }
 
@@ -446,6 +451,26 @@ std::vector<pb::MediaHop> build_media_path(const pb::Manifest& manifest) {
   }
   add_receiver_rtcp(manifest, hops);
   return hops;
+}
+
+std::vector<pb::MediaHop> build_fax_path(const pb::Manifest& manifest) {
+  std::map<std::pair<std::string_view, std::string_view>, StreamRecords> groups;
+  for (const pb::Record& record : manifest.streams()) {
+    if (is_fax_stream(record.stream()))
+      groups[{record.stream().source(), record.stream().destination()}].push_back(&record);
+  }
+  std::vector<pb::MediaHop> hops;
+  const LegGraph graph(manifest);
+  for (const auto& [key, records] : groups) {
+    pb::MediaHop& hop = hops.emplace_back(make_hop(manifest, graph, records, {}));
+    hop.set_codec("T.38");
+    hop.set_media_type("image");
+    hop.clear_is_encrypted();
+    hop.clear_has_srtp_keys();
+  }
+  keep_largest_hops(hops);
+  mark_tapped_hops(hops);
+  return sort_hops(hops);
 }
 
 RangeSet fill_pauses(RangeSet times, Duration max_duration) {

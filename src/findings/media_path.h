@@ -13,6 +13,8 @@ inline constexpr Duration kMaxPathDelay = 150 * kMillisecond;
 
 // Joins the RTP stream records of all nodes into hops, in the order of Manifest::media_path.
 std::vector<pb::MediaHop> build_media_path(const pb::Manifest& manifest);
+// The same for T.38, which Manifest::media_path lacks, because the findings analyze only RTP.
+std::vector<pb::MediaHop> build_fax_path(const pb::Manifest& manifest);
 
 inline const pb::HopObservation& get_first_observation(const pb::MediaHop& hop) {
   return hop.has_sent() ? hop.sent() : hop.received();

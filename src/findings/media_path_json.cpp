@@ -4,6 +4,7 @@
 
 #include "base/address.h"
 #include "base/time_units.h"
+#include "findings/fax.h"
 #include "findings/media_path.h"
 #include "findings/quality_windows.h"
 
@@ -73,7 +74,10 @@ Json make_endpoint_json(const std::string& encoded) {
 
 Json make_media_path_json(const pb::Manifest& manifest) {
   Json hops = Json::array();
-  for (const pb::MediaHop& hop : manifest.media_path()) {
+  std::vector<pb::MediaHop> path(manifest.media_path().begin(), manifest.media_path().end());
+  if (manifest.state() == pb::Manifest::SEALED)
+    std::ranges::move(build_fax_path(manifest), std::back_inserter(path));
+  for (const pb::MediaHop& hop : path) {
     Json json = make_large_json_object();
     json["direction"] = hop.direction().empty() ? "unknown" : hop.direction();
     json["source"] = make_endpoint_json(hop.source());
@@ -99,6 +103,15 @@ Json make_media_path_json(const pb::Manifest& manifest) {
     hops.push_back(std::move(json));
   }
   return hops;
+}
+
+Json make_fax_json(const pb::Manifest& manifest) {
+  constexpr const char* kOutcomeNames[] = {"completed", "failed", "unknown"};
+  const std::optional<FaxOutcome> fax = find_fax_outcome(manifest);
+  if (!fax) return nullptr;
+  return {{"outcome", kOutcomeNames[static_cast<size_t>(fax->kind)]},
+          {"page_count", fax->page_count},
+          {"message", fax->message}};
 }
 
 }  // namespace callcap

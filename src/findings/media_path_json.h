@@ -10,6 +10,8 @@ namespace callcap {
 nlohmann::ordered_json make_endpoint_json(const std::string& encoded);
 
 nlohmann::ordered_json make_media_path_json(const pb::Manifest& manifest);
+// Returns null if the call has no T.38.
+nlohmann::ordered_json make_fax_json(const pb::Manifest& manifest);
 
 // Returns an empty object with capacity for many members. Growing an ordered_json copies all its members.
 nlohmann::ordered_json make_large_json_object();

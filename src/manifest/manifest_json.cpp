@@ -203,6 +203,7 @@ Json make_manifest_json(const pb::Manifest& manifest) {
   json["findings"] = make_array_json(manifest.findings(), make_finding_json);
   json["legs"] = make_array_json(manifest.legs(), make_leg_json);
   json["media_path"] = make_media_path_json(manifest);
+  json["fax"] = make_fax_json(manifest);
   json["streams"] = make_array_json(
       manifest.streams(), [&](const pb::Record& record) { return make_stream_json(manifest, record); });
   json["events"] = make_array_json(manifest.events(), make_event_json);
