@@ -23,7 +23,8 @@ pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 find_library(absl_archive libabsl_base.a REQUIRED)
 cmake_path(GET absl_archive PARENT_PATH archive_directory)
 file(GLOB static_archives ${archive_directory}/libabsl_*.a)
-foreach(name jemalloc_pic rocksdb gflags snappy bz2 lz4 zstd protobuf xxhash opencore-amrnb opencore-amrwb opus spandsp)
+foreach(name jemalloc_pic rocksdb gflags snappy bz2 lz4 zstd protobuf xxhash opencore-amrnb opencore-amrwb opus pugixml
+             spandsp)
   list(APPEND static_archives ${archive_directory}/lib${name}.a)
 endforeach()
 

@@ -232,6 +232,16 @@ groups:
         for: 30m
         labels: {severity: warning, kind: awaiting_repair}
         annotations: {summary: "{{ $labels.instance }} has data that awaits repair."}
+      - alert: CallcapObjectStoreDelayed
+        expr: callcap_alert{kind="object_store_delayed"} == 1
+        for: 15m
+        labels: {severity: warning, kind: object_store_delayed}
+        annotations: {summary: "{{ $labels.instance }} cannot move segments to the object store in time."}
+      - alert: CallcapObjectsLost
+        expr: callcap_alert{kind="objects_lost"} == 1
+        for: 1m
+        labels: {severity: critical, kind: objects_lost}
+        annotations: {summary: "{{ $labels.instance }} finds objects missing in the object store."}
       - alert: CallcapIndexRowsLost
         expr: callcap_alert{kind="index_rows_lost"} == 1
         for: 1m

@@ -5,6 +5,7 @@
 
 #include "capture/bpf/abi.h"
 #include "cli/config_file.h"
+#include "cli/object_store_options.h"
 #include "cli/option_types.h"
 #include "cluster/credentials.h"
 #include "node/machine.h"
@@ -48,6 +49,7 @@ NodeArguments::NodeArguments(CLI::App& command) : command_(command) {
   add_capture_options();
   command_.option_defaults()->group("Budgets, beyond which a sniffer sheds new calls");
   add_budget_options();
+  add_object_store_options(command_, options_);
 }
 
 void NodeArguments::add_node_options() {
@@ -163,6 +165,7 @@ StatusOr<NodeOptions> NodeArguments::resolve_options() {
   RETURN_IF_ERROR(resolve_roles());
   RETURN_IF_ERROR(resolve_addresses());
   RETURN_IF_ERROR(resolve_capture());
+  RETURN_IF_ERROR(resolve_object_store_options(options_));
   if (options_.failure_domain.empty()) options_.failure_domain = get_host_name();
   for (const auto& [option, value] :
        {std::pair("--failure-domain", options_.failure_domain), std::pair("--site", options_.site)})

@@ -8,6 +8,7 @@
 #include "index/backup.h"
 #include "node/node.h"
 #include "node/node_environment.h"
+#include "node/object_store_check.h"
 
 namespace callcap {
 namespace {
@@ -31,6 +32,7 @@ Status run_node_with_log(NodeArguments& arguments) {
 Status check_config(NodeArguments& arguments) {
   ASSIGN_OR_RETURN(const NodeOptions options, arguments.resolve_options());
   RETURN_IF_ERROR(check_node_environment(options));
+  RETURN_IF_ERROR(check_object_store(options));
   fmt::print("The configuration of node {} is valid.\n", options.name);
   if (options.is_sniffer) fmt::print("It {}.\n", choose_capture_method(options.capture.method).description);
   return absl::OkStatus();

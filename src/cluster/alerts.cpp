@@ -46,6 +46,8 @@ constexpr AlertKind kAlertKinds[] = {
     {"reduced_failure_tolerance", kWarning},
     {"awaiting_repair", kProblem},
     {"unreadable_segments", kProblem},
+    {"object_store_delayed", kWarning},
+    {"objects_lost", kWarning},
     // Index.
     {"index_storage_failed", kProblem},
     {"index_replica_stale", kProblem},

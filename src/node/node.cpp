@@ -25,6 +25,8 @@
 #include "node/node_environment.h"
 #include "node/node_identity.h"
 #include "node/node_roles.h"
+#include "object_store/s3_location.h"
+#include "object_store/s3_store.h"
 #include "runtime/blocking_wait.h"
 #include "runtime/posix_disk.h"
 #include "store/segment.h"
@@ -108,6 +110,10 @@ class Node {
       // A full disk must not stop the other roles.
       index_status_ = open_index_store();
       if (!absl::IsResourceExhausted(index_status_)) RETURN_IF_ERROR(index_status_);
+    }
+    if (!options_.object_store.url.empty()) {
+      ASSIGN_OR_RETURN(object_store_, open_s3_store(loop_, options_.object_store, cluster_id_));
+      object_store_name_ = parse_s3_location(options_.object_store)->get_name();
     }
     if (!options_.is_standalone)
       etcd_membership_.emplace(loop_, *disk_, options_.etcd_urls, credentials_.files);
@@ -193,6 +199,8 @@ class Node {
     update_membership_time();
     context_.emplace(options_.name, options_.failure_domain, credentials_.hash_key, options_.is_standalone,
                      options_.retention, loop_, network, *disk_, get_membership(), *peers_, *clock_);
+    context_->object_store = object_store_.get();
+    context_->object_store_after = options_.object_store_after;
     update_retention();
     RoleResources resources{packet_source_.get(), options_.sniffer, options_.is_store, index_store_.get(),
                             [this](pb::NodeStatus& status) { report_process_status(status); }};
@@ -235,6 +243,7 @@ class Node {
     node.set_capture_log_version(kCaptureLogVersion);
     node.set_storage_format_version(kStorageFormatVersion);
     node.set_cluster_id(cluster_id_);
+    node.set_object_store(object_store_name_);
     *node.mutable_retention() = get_configured_retention(options_);
     ASSIGN_OR_RETURN(const DiskSpace space, disk_->get_space());
     set_disk_space(node, registration_, space);
@@ -350,6 +359,8 @@ class Node {
   Status index_status_;  // Of the last attempt to open `index_store_`.
   std::unique_ptr<KeyValueStore> index_store_;
   std::shared_ptr<Timestamp> resident_mark_;
+  std::unique_ptr<ObjectStore> object_store_;
+  std::string object_store_name_;
   LocalMembership local_membership_;
   std::optional<EtcdMembership> etcd_membership_;
   std::optional<Peers> peers_;

@@ -6,6 +6,7 @@
 #include "index/write_marks.h"
 #include "node/node_alerts.h"
 #include "sniffer/mirror_role.h"
+#include "store/segment_migrator.h"
 #include "store/store_role.h"
 
 namespace callcap {
@@ -60,6 +61,7 @@ Task<> NodeRoles::start_storage_roles(RoleResources resources) {
   if (resources.index_store) co_await start_index_role(*resources.index_store, resources.resident_mark);
   if (!resources.is_store) co_return;
   start_role(make_store_role(context_, *index_client_));
+  if (context_.object_store) start_role(make_segment_migrator(context_, *index_client_));
   register_rpc(context_.network, kKeepBlock,
                [this](pb::BlockLocation location) { return store_client_->keep_block(std::move(location)); });
 }

@@ -1,1 +1,1 @@
-callcap_add_module(store DEPENDS callcap_cluster callcap_codec callcap_dump TEST_DEPENDS callcap_api callcap_simulator)
+callcap_add_module(store DEPENDS callcap_cluster callcap_codec callcap_dump callcap_object_store TEST_DEPENDS callcap_api callcap_simulator)

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "store/segment_object.h"
 #include "store/stripe.h"
 
 namespace callcap {
@@ -27,7 +28,7 @@ Task<StatusOr<SharedBytes>> BlockReader::read_block(pb::BlockLocation location) 
   const Future<StatusOr<SharedBytes>> read =
       start_task(context_.loop, read_extents(segment, location, ChunkRead::Mode::kRange));
   // A slow read may be waiting for holders that repair has since replaced.
-  if (!co_await read.wait_until_ready(kStaleEntryTimeout))
+  if (!is_segment_migrated(*segment) && !co_await read.wait_until_ready(kStaleEntryTimeout))
     context_.loop.spawn_task(read_if_moved(segment, location, read));
   co_await read.wait_until_ready();
   StatusOr<SharedBytes> block = read.get_value();
@@ -40,6 +41,11 @@ Task<StatusOr<SharedBytes>> BlockReader::read_block(pb::BlockLocation location) 
   if (absl::IsDataLoss(block.status()) || !has_same_placement(*current, *segment)) {
     block = co_await read_extents(current, location, ChunkRead::Mode::kPieces);
     if (block.ok()) co_return block;
+  }
+  // An entry from a backup of the index can precede the segment's migration.
+  if (context_.object_store && !is_segment_migrated(*current) && !current->is_permanent()) {
+    StatusOr<SharedBytes> migrated_block = co_await read_block_from_object(context_, current, location);
+    if (migrated_block.ok()) co_return migrated_block;
   }
   co_return add_context(block.status(), fmt::format("segment {:016x}", location.segment_id()));
 }
@@ -54,7 +60,8 @@ Task<> BlockReader::read_if_moved(SharedSegment segment, pb::BlockLocation locat
 
 Task<StatusOr<std::string>> BlockReader::find_segment_site(uint64_t segment_id) {
   CO_ASSIGN_OR_RETURN(const SharedSegment segment, co_await find_segment(segment_id));
-  co_return std::string(context_.membership.get_view()->get_site(segment->holders(0)));
+  const std::string& node = is_segment_migrated(*segment) ? context_.name : segment->holders(0);
+  co_return std::string(context_.membership.get_view()->get_site(node));
 }
 
 Task<StatusOr<BlockReader::SharedSegment>> BlockReader::find_segment(uint64_t segment_id) {
@@ -93,6 +100,7 @@ Task<StatusOr<BlockReader::SharedSegment>> BlockReader::load_segment(uint64_t se
 
 Task<StatusOr<SharedBytes>> BlockReader::read_extents(SharedSegment segment, pb::BlockLocation location,
                                                       ChunkRead::Mode mode) {
+  if (is_segment_migrated(*segment)) co_return co_await read_block_from_object(context_, segment, location);
   const bool is_range = mode == ChunkRead::Mode::kRange;
   const std::vector<BlockExtent> extents = get_block_extents(location);
   std::vector<Task<StatusOr<SharedBytes>>> reads;

@@ -16,7 +16,7 @@ class BlockReader {
 
   // Returns the decrypted and authenticated block.
   Task<StatusOr<SharedBytes>> read_block(pb::BlockLocation location);
-  // Returns the site of the segment's first chunk.
+  // Returns the site of the segment's first chunk, or this node's if it has none.
   Task<StatusOr<std::string>> find_segment_site(uint64_t segment_id);
 
  private:

@@ -138,8 +138,13 @@ Task<Status> ChunkStore::append_piece(pb::AppendPieceRequest request, SharedByte
   chunk->valid = {.size = request.stripe_end(), .last_piece_offset = offset};
   const uint64_t size = request.stripe_end() - offset;
   appended_size_ += size;
-  const double retention = limit_retention(context_.retention, name.retention_limit);
-  early_expiry_size_ += size * (1 - retention / context_.retention);
+  Duration local_duration = limit_retention(context_.retention, name.retention_limit);
+  if (context_.object_store && name.retention_start != kMaxTimestamp) {
+    // The segment's duration, and about as much for its migration and for the removal of its chunks.
+    local_duration =
+        std::min(local_duration, context_.object_store_after + 3 * get_segment_duration(context_.retention));
+  }
+  early_expiry_size_ += size * (1 - static_cast<double>(local_duration) / context_.retention);
   co_return absl::OkStatus();
 }
 

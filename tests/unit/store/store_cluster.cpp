@@ -2,6 +2,7 @@
 
 #include "codec/block.h"
 #include "store/segment_catalog.h"
+#include "store/segment_migrator.h"
 #include "store/store_role.h"
 
 namespace callcap {
@@ -91,11 +92,14 @@ Bytes make_random_bytes(size_t size, uint64_t seed) {
   return bytes;
 }
 
-StoreCluster::StoreCluster(size_t store_count, SimulationOptions options) : SimulatedCluster(options) {
+StoreCluster::StoreCluster(size_t store_count, SimulationOptions options,
+                           std::optional<Duration> object_store_after)
+    : SimulatedCluster(options), object_store_after_(object_store_after) {
   while (store_count_ < store_count) add_store();
   for (const char* name : {"relay", "gateway"}) {
     pb::NodeInfo info;
     info.set_name(name);
+    if (object_store_after_) info.set_object_store("bucket/");
     add_client(info);
   }
   run_for(kSecond);
@@ -108,19 +112,33 @@ StoreCluster::~StoreCluster() {
 SimulatedNode& StoreCluster::add_store(pb::NodeInfo info) {
   if (info.name().empty()) info.set_name("store" + std::to_string(store_count_++));
   info.set_is_store(true);
+  if (object_store_after_) info.set_object_store("bucket/");
   return add_node(info, [this](NodeContext& context) {
     auto roles =
         std::make_shared<Roles>(Roles{.catalog = std::make_unique<RemoteCatalog>(*this, context.name)});
     roles->store = make_store_role(context, *roles->catalog);
     roles->store->start_serving();
     roles->client = make_store_client(context, *roles->catalog);
+    roles->object_store = connect_object_store(context);
+    if (!roles->object_store) return roles;
+    roles->migrator = make_segment_migrator(context, *roles->catalog);
+    roles->migrator->start_serving();
     return roles;
   });
 }
 
+std::unique_ptr<ObjectStore> StoreCluster::connect_object_store(NodeContext& context) {
+  if (!object_store_after_) return nullptr;
+  auto store = std::make_unique<MemoryObjectStore>(context.loop, bucket_);
+  context.object_store = store.get();
+  context.object_store_after = *object_store_after_;
+  return store;
+}
+
 void StoreCluster::add_client(const pb::NodeInfo& info) {
   add_node(info, [this](NodeContext& context) {
-    return std::make_shared<Roles>(Roles{.client = make_store_client(context, catalog_)});
+    return std::make_shared<Roles>(
+        Roles{.client = make_store_client(context, catalog_), .object_store = connect_object_store(context)});
   });
 }
 
@@ -198,8 +216,9 @@ testing::AssertionResult StoreCluster::are_all_readable() {
 pb::NodeStatus StoreCluster::get_status(SimulatedNode& node) {
   pb::NodeStatus status;
   status.set_is_ready(true);
-  if (const Roles* roles = node.get_roles<Roles>(); roles && roles->store)
-    roles->store->report_status(status);
+  const Roles* roles = node.get_roles<Roles>();
+  if (roles && roles->store) roles->store->report_status(status);
+  if (roles && roles->migrator) roles->migrator->report_status(status);
   return status;
 }
 

@@ -5,6 +5,7 @@
 #include <list>
 
 #include "simulator/memory_catalog.h"
+#include "simulator/memory_object_store.h"
 #include "simulator/simulated_cluster.h"
 #include "store/segment.h"
 #include "store/store_client.h"
@@ -23,7 +24,9 @@ class StoreCluster : public SimulatedCluster {
     Duration acknowledgement_delay = 0;  // From the end of the slice.
   };
 
-  explicit StoreCluster(size_t store_count, SimulationOptions options = {});
+  // With `object_store_after`, all nodes have the object store of get_bucket().
+  explicit StoreCluster(size_t store_count, SimulationOptions options = {},
+                        std::optional<Duration> object_store_after = {});
   ~StoreCluster();
 
   SimulatedNode& add_store(pb::NodeInfo info = {});
@@ -31,6 +34,7 @@ class StoreCluster : public SimulatedCluster {
   void add_client(const pb::NodeInfo& info);
   StoreClient& get_client(const std::string& name = "relay");
   MemoryCatalog& get_catalog() { return catalog_; }
+  MemoryBucket& get_bucket() { return bucket_; }
   template <typename T>
   T run_task(Task<T> task) {
     return get_node("relay").run_task(std::move(task));
@@ -59,9 +63,15 @@ class StoreCluster : public SimulatedCluster {
     std::unique_ptr<Catalog> catalog;
     std::unique_ptr<Role> store;
     std::unique_ptr<StoreClient> client;
+    std::unique_ptr<ObjectStore> object_store;
+    std::unique_ptr<Role> migrator;
   };
 
+  std::unique_ptr<ObjectStore> connect_object_store(NodeContext& context);
+
   MemoryCatalog catalog_{*this, get_options().retention};
+  std::optional<Duration> object_store_after_;
+  MemoryBucket bucket_;
   std::list<Write> writes_;
   size_t store_count_ = 0;
 };
