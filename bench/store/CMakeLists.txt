@@ -4,3 +4,8 @@ target_include_directories(stripe_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 callcap_add_benchmark(width_simulation
   SOURCES width_simulation.cpp ${PROJECT_SOURCE_DIR}/tests/unit/store/store_cluster.cpp
   DEPENDS callcap_store callcap_simulator GTest::gtest)
+
+callcap_add_benchmark(churn_simulation
+  SOURCES churn_simulation.cpp ${PROJECT_SOURCE_DIR}/tests/unit/store/store_cluster.cpp
+          ${PROJECT_SOURCE_DIR}/tests/unit/store/stored_segments.cpp
+  DEPENDS callcap_store callcap_simulator GTest::gtest)

@@ -16,6 +16,8 @@ void measure_stripes(benchmark::State& state,
   pb::Segment segment;
   segment.set_data_chunk_count(state.range(0));
   while (segment.holders_size() < state.range(0) + state.range(1)) segment.add_holders();
+  if (get_parity_count(segment) > kMaxUngroupedParityCount)
+    segment.set_group_count(get_parity_count(segment) - kGlobalParityCount);
   std::vector<PlaintextBlock> blocks(state.range(2));
   for (PlaintextBlock& block : blocks) block.bytes = SharedBytes(Bytes(kBlockSize, 1));
   SegmentTail tail;
@@ -59,7 +61,8 @@ void reconstruct_block(benchmark::State& state) {
   sources.reserve(pieces.size());
   for (const Bytes& piece : pieces) sources.push_back({sources.size() + 1, piece});
   Bytes block(kBlockSize);
-  for (auto iteration : state) reconstruct_piece(sources, 0, block.data());
+  for (auto iteration : state)
+    reconstruct_piece({pieces.size(), pieces.size() + 1}, sources, 0, block.data());
 }
 
 void add_widths(benchmark::internal::Benchmark* benchmark) {
@@ -69,6 +72,8 @@ void add_widths(benchmark::internal::Benchmark* benchmark) {
     benchmark->Args({1, 1, call_count});
     for (const int data_count : {1, 4, 8, 10, 18, 30}) benchmark->Args({data_count, 2, call_count});
     for (const int data_count : {36, 60}) benchmark->Args({data_count, 3, call_count});
+    for (const int group_count : {1, 3, 6})
+      benchmark->Args({19 * group_count - 3, group_count + 3, call_count});
   }
 }
 

@@ -11,7 +11,7 @@
 namespace callcap {
 namespace {
 
-constexpr size_t kNodeCount = 100;
+constexpr size_t kNodeCount = 130;
 constexpr size_t kCallCount = 150;
 constexpr size_t kPacketCount = 280;
 constexpr size_t kSliceCount = 36;  // Three minutes.
@@ -73,7 +73,7 @@ void measure_fetch(StoreCluster& cluster, const std::vector<pb::BlockLocation>& 
 
 void measure_width(bool is_wide) {
   StoreCluster cluster(kNodeCount);
-  pb::NodeInfo member = *cluster.get_membership().get_view()->find_node("gateway");
+  pb::NodeInfo member = *cluster.get_membership().get_view()->find_node("store1");
   if (!is_wide) member.clear_storage_format_version();
   cluster.get_membership().register_node(member);
   const std::vector<pb::BlockLocation> locations = write_stripes(cluster);

@@ -7,7 +7,7 @@
 namespace callcap {
 
 // The latest version of blocks and segments that this release reads.
-inline constexpr uint32_t kStorageFormatVersion = 2;
+inline constexpr uint32_t kStorageFormatVersion = 3;
 
 // Returns the latest version that every member reads, including those that are down.
 inline uint32_t get_writable_format_version(const ClusterView& view) {

@@ -218,6 +218,25 @@ class QuorumIndexClient : public IndexClient {
     co_return entries;
   }
 
+  Task<CatalogScan> scan_entry_range(std::string /*prefix*/, std::string start_after,
+                                     std::string last_key) override {
+    KeyRange range = {make_catalog_key(start_after) + '\0', make_catalog_key(last_key) + '\0'};
+    CatalogScan scan;
+    ShardMask shards = kAllShards;
+    while (!range.start.empty() && range.start < range.end && shards != 0) {
+      RowSet rows = co_await quorum_.read_range(range, shards, kScanRowCount);
+      range.start = rows.next_key;
+      const ShardFailures failures = std::exchange(rows.failures, {});
+      scan.error.Update(failures.error);
+      shards &= ~failures.shards;
+      std::erase_if(rows.rows, [&](const auto& row) { return !(get_row_shards(row.first) & shards); });
+      auto page = co_await confirm_entries(std::move(rows));
+      scan.error.Update(page.status());
+      if (page.ok()) std::ranges::move(*page, std::back_inserter(scan.entries));
+    }
+    co_return scan;
+  }
+
   Task<StatusOr<Timestamp>> read_retention_horizon() override {
     const RowSet rows = co_await quorum_.read_range(make_prefix_range(make_catalog_key("")),
                                                     quorum_.choose_available_shard(), 1);

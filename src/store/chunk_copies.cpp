@@ -82,7 +82,10 @@ std::vector<size_t> find_critical_chunks(const ClusterView& view, const pb::Segm
   }
   std::vector<size_t> critical_indexes;
   for (const auto& [domain, indexes] : indexes_by_domain) {
-    if (indexes.size() > get_parity_count(segment))
+    if (indexes.size() == 1 && get_parity_count(segment) > 0) continue;
+    ChunkSet remaining = get_all_chunks(get_code(segment));
+    for (const size_t index : indexes) remaining.reset(index);
+    if (!is_recoverable(get_code(segment), remaining))
       critical_indexes.insert(critical_indexes.end(), indexes.begin(), indexes.end());
   }
   return critical_indexes;

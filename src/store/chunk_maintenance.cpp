@@ -3,12 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/shared_settings.h"
+#include "store/audit_requests.h"
 #include "store/chunk_copies.h"
 #include "store/entry_rebuilder.h"
 #include "store/keep_markers.h"
 #include "store/retention_tiers.h"
 #include "store/schedule.h"
-#include "store/segment_auditor.h"
+#include "store/segment_catalog.h"
 #include "store/store_rpc.h"
 
 namespace callcap {

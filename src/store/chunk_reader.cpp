@@ -14,15 +14,19 @@ namespace {
 constexpr Duration kRangeReadTimeout = 4 * kSecond;
 constexpr Duration kSuspectedSegmentTimeout = 700 * kMillisecond;
 constexpr Duration kPieceReadTimeout = 10 * kSecond;
+// If no holder of a local group answers for this long, a reconstruction also reads the other groups.
+constexpr Duration kSlowRangeGroupTimeout = 100 * kMillisecond;
+constexpr Duration kSlowPieceGroupTimeout = 3 * kSecond;
+constexpr int kSlowGroupRoundTripCount = 3;
 
 using SourceBytes = IndexedResult<SharedBytes>;
 
-void reconstruct_subrange(const std::vector<SourceBytes>& sources, size_t index, size_t offset, size_t size,
-                          const Buffer& output) {
+void reconstruct_subrange(const ChunkRead& read, const std::vector<SourceBytes>& sources, size_t offset,
+                          size_t size, const Buffer& output) {
   std::vector<CodedPiece> pieces;
   for (const SourceBytes& source : sources)
     pieces.push_back({source.index, source.result.get_view().subspan(offset, size)});
-  reconstruct_piece(pieces, index, output.data() + offset);
+  reconstruct_piece(get_code(*read.segment), pieces, read.chunk_index, output.data() + offset);
 }
 
 // Pieces have the same boundaries in all chunks, so the shortest source determines how many are rebuilt.
@@ -32,13 +36,12 @@ SharedBytes reconstruct_bytes(const ChunkRead& read, const std::vector<SourceByt
                             })->result.get_view();
   const Buffer output(shortest.size());
   if (read.mode == ChunkRead::Mode::kRange) {
-    reconstruct_subrange(sources, read.chunk_index, 0, output.size(), output);
+    reconstruct_subrange(read, sources, 0, output.size(), output);
     return output.share_prefix(output.size());
   }
   for (size_t offset = 0; offset < output.size();) {
     const size_t size = get_framed_piece_size(shortest.subspan(offset));
-    reconstruct_subrange(sources, read.chunk_index, offset + kPieceHeaderSize, size - kPieceHeaderSize,
-                         output);
+    reconstruct_subrange(read, sources, offset + kPieceHeaderSize, size - kPieceHeaderSize, output);
     write_piece_header({read.segment->id(), read.chunk_index}, read.offset + offset,
                        output.get_view().subspan(offset, size));
     offset += size;
@@ -85,12 +88,19 @@ Task<StatusOr<SharedBytes>> read_from_any_copy(NodeContext& context, ChunkRead r
   co_return bytes;
 }
 
+ChunkSet select_unsuspected_chunks(const NodeContext& context, const pb::Segment& segment) {
+  ChunkSet chunks;
+  for (size_t index = 0; const std::string& holder : segment.holders())
+    chunks[index++] = !context.peers.is_suspected(holder);
+  return chunks;
+}
+
 }  // namespace
 
 bool is_segment_suspected(const NodeContext& context, const pb::Segment& segment) {
-  size_t suspected_count = 0;
-  for (const std::string& holder : segment.holders()) suspected_count += context.peers.is_suspected(holder);
-  return suspected_count > std::max<size_t>(get_parity_count(segment), 1);
+  const ChunkSet unsuspected = select_unsuspected_chunks(context, segment);
+  return unsuspected.count() + 1 < get_chunk_count(segment) &&
+         !is_recoverable(get_code(segment), unsuspected);
 }
 
 Task<StatusOr<SharedBytes>> read_from_holder(NodeContext& context, ChunkRead read) {
@@ -99,29 +109,47 @@ Task<StatusOr<SharedBytes>> read_from_holder(NodeContext& context, ChunkRead rea
   return read_from_node(context, std::move(read), std::move(holder));
 }
 
-Task<StatusOr<SharedBytes>> reconstruct_from_peers(NodeContext& context, ChunkRead read) {
+Task<StatusOr<SharedBytes>> reconstruct_from_peers(NodeContext& context, ChunkRead read,
+                                                   uint64_t* received_size) {
+  const ErasureCode code = get_code(*read.segment);
   TaskGroup<IndexedResult<StatusOr<SharedBytes>>> reads(context.loop);
-  for (size_t index = 0; index < get_chunk_count(*read.segment); ++index) {
-    if (index == read.chunk_index) continue;
-    ChunkRead source_read = read;
-    source_read.chunk_index = index;
-    reads.add_task(attach_index(index, read_from_holder(context, std::move(source_read))));
-  }
+  ChunkSet unrequested = get_all_chunks(code).reset(read.chunk_index);
+  ChunkSet unfailed = unrequested;
+  const auto request_chunks = [&](ChunkSet chunks) {
+    for (size_t index = 0; index < code.chunk_count; ++index) {
+      if (!chunks[index] || !unrequested[index]) continue;
+      unrequested.reset(index);
+      ChunkRead source_read = read;
+      source_read.chunk_index = index;
+      reads.add_task(attach_index(index, read_from_holder(context, std::move(source_read))));
+    }
+  };
+  const ChunkSet group = get_group_chunks(code, read.chunk_index).reset(read.chunk_index);
+  request_chunks((group & ~select_unsuspected_chunks(context, *read.segment)).none() ? group : unrequested);
+  const Duration slow_group_timeout =
+      (read.mode == ChunkRead::Mode::kRange ? kSlowRangeGroupTimeout : kSlowPieceGroupTimeout) +
+      kSlowGroupRoundTripCount * context.peers.get_site_round_trip(read.segment->holders(read.chunk_index));
 
-  const size_t data_count = read.segment->data_chunk_count();
   std::vector<SourceBytes> sources;
   std::vector<std::string> errors;
-  while (sources.size() < data_count) {
-    if (sources.size() + reads.get_pending_count() < data_count) {
+  for (ChunkSet received; !can_reconstruct(code, received, read.chunk_index);) {
+    if (!can_reconstruct(code, unfailed, read.chunk_index)) {
       co_return absl::UnavailableError(
-          fmt::format("fewer than {} other chunks are readable ({})", data_count, fmt::join(errors, "; ")));
+          fmt::format("too few other chunks are readable ({})", fmt::join(errors, "; ")));
     }
-    const auto [index, bytes] = *co_await reads.take_next();
-    if (bytes.ok()) {
-      sources.push_back({index, *bytes});
-    } else {
-      errors.push_back(get_message(bytes.status()));
+    const auto source = co_await reads.take_next(unrequested.any() ? slow_group_timeout : kMaxTimestamp);
+    if (source && source->result.ok()) {
+      sources.push_back({source->index, *source->result});
+      received.set(source->index);
+      continue;
     }
+    request_chunks(unrequested);
+    if (!source) continue;
+    errors.push_back(get_message(source->result.status()));
+    unfailed.reset(source->index);
+  }
+  if (received_size) {
+    for (const SourceBytes& source : sources) *received_size += source.result.size();
   }
   const WorkerPool pool = read.mode == ChunkRead::Mode::kRange ? WorkerPool::kQuery : WorkerPool::kCompute;
   co_return co_await run_in_worker(context.loop, pool, [&] { return reconstruct_bytes(read, sources); });

@@ -22,8 +22,10 @@ struct ChunkRead {
 // Reads from the holder of the chunk, or from that of a copy if it answers first.
 Task<StatusOr<SharedBytes>> read_from_holder(NodeContext& context, ChunkRead read);
 
-// Computes the same bytes from the other chunks of the segment that answer first.
-Task<StatusOr<SharedBytes>> reconstruct_from_peers(NodeContext& context, ChunkRead read);
+// Computes the same bytes from the rest of the chunk's group or, if one of these fails or is slow, from the
+// other chunks that answer first. Adds the size of those to `received_size`.
+Task<StatusOr<SharedBytes>> reconstruct_from_peers(NodeContext& context, ChunkRead read,
+                                                   uint64_t* received_size = nullptr);
 
 // True if too few holders are unsuspected for a reconstruction, as when their site is unreachable.
 bool is_segment_suspected(const NodeContext& context, const pb::Segment& segment);

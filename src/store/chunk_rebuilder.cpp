@@ -79,14 +79,15 @@ Task<Status> ChunkRebuilder::write_chunk(std::shared_ptr<const pb::Segment> segm
     if (is_holder_readable) pieces = co_await read_from_holder(context_, read);
     if (is_complete && !pieces.ok()) break;
     is_holder_readable = pieces.ok() || absl::IsDataLoss(pieces.status());
-    const size_t source_count = pieces.ok() ? 1 : get_chunk_count(*segment) - 1;
-    if (!pieces.ok()) pieces = co_await reconstruct_from_peers(context_, read);
+    uint64_t received_size = pieces.ok() ? pieces->size() : 0;
+    if (!pieces.ok()) pieces = co_await reconstruct_from_peers(context_, read, &received_size);
     CO_RETURN_IF_ERROR(pieces.status());
+    received_size_ += received_size;
     CO_RETURN_IF_ERROR(
         co_await run_on_disk([&] { return file->write_at(content.size, pieces->get_view()); }));
     const ValidPrefix added = find_valid_prefix(name.id, content.size, pieces->get_view());
     content = {content.size + added.size, content.size + added.last_piece_offset};
-    co_await sleep_for(context_.loop, get_transfer_duration(source_count * added.size));
+    co_await sleep_for(context_.loop, get_transfer_duration(received_size));
   }
   CO_RETURN_IF_ERROR(co_await run_on_disk([&] { return file->sync_data(); }));
   co_return co_await chunks_.install_chunk(name, kTemporaryPath, content);

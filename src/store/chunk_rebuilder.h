@@ -17,6 +17,7 @@ class ChunkRebuilder {
   Task<Status> rebuild_chunk(pb::RebuildChunkRequest request);
 
   uint64_t get_rebuilt_chunk_count() const { return rebuilt_chunk_count_; }
+  uint64_t get_received_size() const { return received_size_; }
 
  private:
   Task<Status> write_chunk(std::shared_ptr<const pb::Segment> segment, size_t index);
@@ -27,6 +28,7 @@ class ChunkRebuilder {
   uint64_t accepted_count_ = 0;
   uint64_t finished_count_ = 0;
   uint64_t rebuilt_chunk_count_ = 0;
+  uint64_t received_size_ = 0;
 };
 
 // The time after which the caller of kRebuildChunk should give up.

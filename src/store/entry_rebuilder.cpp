@@ -14,7 +14,7 @@ namespace {
 
 constexpr Duration kReadTimeout = 5 * kSecond;
 constexpr Duration kDelayPerRequest = 20 * kMillisecond;
-// Pieces are encrypted, so a wrong data chunk count predicts a sample only by chance.
+// Pieces are encrypted, so a wrong code predicts a sample only by chance.
 constexpr size_t kMinSampleSize = 6;
 constexpr size_t kMaxSampleSize = 32;
 
@@ -28,7 +28,7 @@ using SamplesByIndex = std::map<size_t, ChunkSample>;
 // Returns the samples of the chunks that `node` has of the segment.
 Task<SamplesByIndex> read_samples(NodeContext& context, std::string node, uint64_t segment_id) {
   pb::CheckChunksRequest check;
-  for (size_t index = 0; index < kMaxDataCount + kMaxParityCount; ++index)
+  for (size_t index = 0; index < kMaxChunkCount; ++index)
     *check.add_queries()->mutable_chunk() = to_proto(ChunkId{segment_id, index});
   const auto response = co_await context.peers.call_rpc(node, kCheckChunks, check, kReadTimeout);
   SamplesByIndex samples;
@@ -47,29 +47,47 @@ Task<SamplesByIndex> read_samples(NodeContext& context, std::string node, uint64
   co_return samples;
 }
 
-// True if the first `data_count` samples predict another, as the pieces of one stripe.
-bool matches_data_count(const SamplesByIndex& samples, size_t data_count) {
-  if (samples.rbegin()->first >= data_count + kMaxParityCount) return false;
+// True if `code` makes some samples redundant, and the others predict one of these. With groups they
+// must predict all, because different codes share equations.
+bool matches_code(const SamplesByIndex& samples, const ErasureCode& code) {
+  if (!is_code_valid(code) || samples.rbegin()->first >= code.chunk_count) return false;
+  ChunkSet available;
+  for (const auto& [index, sample] : samples)
+    available[index] = sample.bytes.size() == samples.begin()->second.bytes.size();
+  std::vector<size_t> redundant_indexes;
+  for (size_t index = code.chunk_count; index-- > 0;) {
+    if (!available[index] || !is_recoverable(code, ChunkSet(available).reset(index))) continue;
+    available.reset(index);
+    redundant_indexes.push_back(index);
+  }
   std::vector<CodedPiece> sources;
   for (const auto& [index, sample] : samples) {
-    if (sample.bytes.size() != samples.begin()->second.bytes.size()) continue;
-    if (sources.size() < data_count) {
-      sources.push_back({index, sample.bytes.get_view()});
-      continue;
-    }
-    Bytes expected(sample.bytes.size());
-    reconstruct_piece(sources, index, expected.data());
-    if (std::ranges::equal(expected, sample.bytes.get_view())) return true;
+    if (available[index]) sources.push_back({index, sample.bytes.get_view()});
   }
-  return false;
+  const auto is_predicted = [&](size_t index) {
+    Bytes expected(samples.at(index).bytes.size());
+    reconstruct_piece(code, sources, index, expected.data());
+    return std::ranges::equal(expected, samples.at(index).bytes.get_view());
+  };
+  const size_t predicted_count = std::ranges::count_if(redundant_indexes, is_predicted);
+  return predicted_count > 0 && (code.group_count == 0 || predicted_count == redundant_indexes.size());
 }
 
-// Returns 0 if no count matches. That takes one more chunk than a read does.
-size_t infer_data_count(const SamplesByIndex& samples) {
-  for (size_t count = 1; count < samples.size() && count <= kMaxDataCount; ++count) {
-    if (matches_data_count(samples, count)) return count;
+// That takes one more chunk than a read does. A stripe also satisfies the equations of codes with a divisor
+// of its group count, or with larger groups, so those are tried later.
+std::optional<ErasureCode> infer_code(const SamplesByIndex& samples) {
+  if (samples.empty()) return std::nullopt;
+  for (size_t group_count = kMaxChunkCount / kMinParityGroupSize; group_count > 0; --group_count) {
+    for (size_t group_size = kMinParityGroupSize; group_size <= kMaxParityGroupSize; ++group_size) {
+      const ErasureCode code = make_grouped_code(group_count, group_size);
+      if (code.data_count < samples.size() && matches_code(samples, code)) return code;
+    }
   }
-  return 0;
+  for (size_t data_count = 1; data_count < samples.size(); ++data_count) {
+    const ErasureCode code{data_count, samples.rbegin()->first + 1};
+    if (matches_code(samples, code)) return code;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -85,16 +103,18 @@ Task<> rebuild_catalog_entry(NodeContext& context, Catalog& catalog, ChunkName n
   SamplesByIndex samples;
   for (SamplesByIndex& node_samples : co_await wait_for_all(context.loop, std::move(reads)))
     samples.merge(node_samples);
-  const size_t data_count = context.is_standalone && name.id.index == 0 ? 1 : infer_data_count(samples);
-  if (data_count == 0) co_return;
+  const std::optional<ErasureCode> code =
+      context.is_standalone && name.id.index == 0 ? ErasureCode{1, 1} : infer_code(samples);
+  if (!code) co_return;
   samples.try_emplace(name.id.index, ChunkSample{context.name});
 
   // An auditor recovers the size of the open segment, and rebuilds the chunks that this node only seems to
   // hold.
   pb::Segment segment;
   segment.set_id(name.id.segment_id);
-  segment.set_data_chunk_count(data_count);
-  for (size_t index = 0; index <= samples.rbegin()->first; ++index)
+  segment.set_data_chunk_count(code->data_count);
+  segment.set_group_count(code->group_count);
+  for (size_t index = 0; index < std::max(code->chunk_count, name.id.index + 1); ++index)
     segment.add_holders(samples.contains(index) ? samples.at(index).holder : context.name);
   segment.set_is_permanent(name.retention_start == kMaxTimestamp);
   segment.set_write_deadline(segment.is_permanent() ? context.clock.get_time() : name.retention_start);

@@ -78,8 +78,8 @@ Duration HedgedReader::get_hedge_delay(const ChunkRead& read) const {
                            context_.peers.get_site_round_trip(read.segment->holders(read.chunk_index));
 }
 
-// A reconstruction needs all but the parity count of the holders. If more are slow, or others have only just
-// finished, the bottleneck is probably this node's link, which it would load up to 19 times as much.
+// If more holders are slow than there are parity chunks, or others have only just finished, the bottleneck is
+// probably this node's link, which a reconstruction would load 19 times as much.
 bool HedgedReader::should_hedge(const ChunkRead& read, const ReadGroup& group) const {
   return degraded_read_count_ < kMaxHedgedReadCount &&
          group.pending_counts.size() <= get_parity_count(*read.segment) &&

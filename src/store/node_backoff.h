@@ -4,7 +4,7 @@
 #include <map>
 #include <string>
 
-#include "cluster/node_context.h"
+#include "cluster/maintenance.h"
 
 namespace callcap {
 
@@ -27,7 +27,7 @@ class NodeBackoff {
     return entry != entries_.end() && context_.loop.get_monotonic_time() < entry->second.end;
   }
   bool is_healthy(const std::string& node) const {
-    return !is_delayed(node) && !context_.peers.is_suspected(node);
+    return !is_delayed(node) && !context_.peers.is_suspected(node) && !is_in_maintenance(context_, node);
   }
 
  private:

@@ -5,15 +5,15 @@
 #include <set>
 
 #include "cluster/cluster_view.h"
+#include "store/erasure_code.h"
 
 // Which store nodes encode and hold data. Pure functions of a cluster view.
 namespace callcap {
 
-// A standard segment has up to 18+2 chunks, and a wide one 28+3 to 60+3. No width between them needs less
-// disk than 18+2 without being less durable. journal/erasure-coding.md compares the widths.
+// A standard segment has up to 18+2 chunks. A large pool writes local parity groups instead, of up to 111+9
+// chunks in all. journal/local-parity-groups.md compares the codes.
 inline constexpr size_t kMaxStandardChunkCount = 20;
-inline constexpr size_t kMinWideChunkCount = 31;
-inline constexpr size_t kMaxWideChunkCount = 63;
+inline constexpr size_t kMaxGroupedChunkCount = 120;
 
 using NodePredicate = std::function<bool(const pb::NodeInfo&)>;
 
@@ -21,16 +21,23 @@ using NodePredicate = std::function<bool(const pb::NodeInfo&)>;
 size_t get_target_chunk_count(size_t domain_count);
 // The fewest chunks with which a cluster writes a segment in place of one with `target_count` chunks.
 size_t get_min_chunk_count(size_t target_count);
-// The chunk count, standard or wide, with which the disks of `pool` hold the most data. A segment has one
-// chunk per failure domain, so a wide one cannot fill a few domains that are much larger than the others.
-size_t find_densest_chunk_count(const StorePool& pool);
-// How many of `chunk_count` chunks hold data. The others hold parity.
-size_t get_data_chunk_count(size_t chunk_count);
+// The code of a standard segment with `chunk_count` chunks.
+ErasureCode make_standard_code(size_t chunk_count);
+// True if `pool` has so many machines that several are often down, and groups need no more disk than 18+2.
+bool uses_parity_groups(const StorePool& pool);
+// The code with groups and at most `max_chunk_count` chunks with which the disks of `pool` hold the most
+// data, if it has enough failure domains. A wide code cannot fill a few domains that are much larger than the
+// others.
+std::optional<ErasureCode> find_densest_code(const StorePool& pool, size_t max_chunk_count);
 
-// Returns up to `count` nodes of `pool` that satisfy `is_eligible`, in distinct failure domains, drawn
-// with a probability proportional to their free space.
+// Returns up to `count` nodes of `pool` that satisfy `is_eligible`, in distinct failure domains, drawn in
+// proportion to their capacity. An empty node is at most twice as likely as a fuller one.
 std::vector<const pb::NodeInfo*> choose_holders(const StorePool& pool, size_t count, uint64_t random_seed,
                                                 const NodePredicate& is_eligible);
+// Returns the holders by chunk index for a result of find_densest_code, drawn in the same way. They are on
+// distinct machines, and those of a group are in distinct failure domains.
+std::vector<const pb::NodeInfo*> choose_grouped_holders(const StorePool& pool, const ErasureCode& code,
+                                                        uint64_t random_seed);
 
 // True if too few failure domains have more than 1/16 of their disk free.
 // `is_nearly_full_by_node` takes precedence over the nodes' registrations. The space of `unreachable_nodes`

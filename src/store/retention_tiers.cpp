@@ -5,10 +5,12 @@
 
 namespace callcap {
 
-static_assert(kStorageFormatVersion == kBlockFormatVersion);
+static_assert(kStorageFormatVersion >= kBlockFormatVersion);
 
 TierEncoder::TierEncoder(const NodeContext& context)
-    : version_(get_writable_format_version(*context.membership.get_view())), tiers_(1) {
+    : version_(std::min<uint32_t>(kBlockFormatVersion,
+                                  get_writable_format_version(*context.membership.get_view()))),
+      tiers_(1) {
   if (version_ < 2) return;
   Duration previous_retention = get_payload_retention(context);
   for (const auto& [content, retention] :

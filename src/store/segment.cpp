@@ -6,7 +6,6 @@
 
 #include "base/bytes.h"
 #include "cluster/storage_format.h"
-#include "store/erasure_code.h"
 
 namespace callcap {
 
@@ -49,6 +48,7 @@ void set_acknowledged_size(pb::Segment& segment, uint64_t size) {
 }
 
 uint32_t get_required_format_version(const pb::Segment& segment) {
+  if (segment.group_count() > 0) return 3;
   return get_parity_count(segment) > kStandardParityCount || segment.retention_limit() != 0 ? 2 : 1;
 }
 
@@ -59,11 +59,10 @@ Status validate_segment(const pb::Segment& segment) {
                     segment.id(), segment.format_version(), kStorageFormatVersion));
   }
   if (is_segment_migrated(segment)) return absl::OkStatus();
-  const size_t data_count = segment.data_chunk_count();
-  if (data_count == 0 || data_count > std::min(kMaxDataCount, get_chunk_count(segment)) ||
-      get_parity_count(segment) > kMaxParityCount) {
-    return absl::DataLossError(fmt::format("segment {:016x} has {} data chunks and {} holders", segment.id(),
-                                           data_count, get_chunk_count(segment)));
+  if (!is_code_valid(get_code(segment))) {
+    return absl::DataLossError(fmt::format("segment {:016x} has {} data chunks, {} groups and {} holders",
+                                           segment.id(), segment.data_chunk_count(), segment.group_count(),
+                                           get_chunk_count(segment)));
   }
   for (const pb::Segment::Copy& copy : segment.copies()) {
     if (copy.index() >= get_chunk_count(segment))

@@ -7,10 +7,11 @@
 #include "base/status.h"
 #include "base/time.h"
 #include "proto/store.pb.h"
+#include "store/erasure_code.h"
 
 namespace callcap {
 
-// Repair adds parity chunks up to this count. Only a wide segment has more.
+// Repair adds parity chunks up to this count. A large site writes more.
 inline constexpr size_t kStandardParityCount = 2;
 inline constexpr char kChunkDirectory[] = "segments/v1";
 
@@ -38,6 +39,9 @@ std::string get_chunk_path(const ChunkName& name);
 inline size_t get_chunk_count(const pb::Segment& segment) { return segment.holders_size(); }
 inline size_t get_parity_count(const pb::Segment& segment) {
   return get_chunk_count(segment) - segment.data_chunk_count();
+}
+inline ErasureCode get_code(const pb::Segment& segment) {
+  return {segment.data_chunk_count(), get_chunk_count(segment), segment.group_count()};
 }
 inline Timestamp get_retention_start(const pb::Segment& segment) {
   return segment.is_permanent() ? kMaxTimestamp : segment.write_deadline();

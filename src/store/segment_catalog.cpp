@@ -5,9 +5,6 @@
 namespace callcap {
 namespace {
 
-// A scan cannot name its last key, so pages grow from a small size to limit the entries read beyond it.
-constexpr size_t kMinPageSize = 16;
-constexpr size_t kMaxPageSize = 512;
 // Greater than the version of any concurrent update.
 constexpr uint64_t kDeletionVersion = uint64_t{1} << 32;
 
@@ -53,22 +50,22 @@ Task<StatusOr<SegmentEntry>> get_segment(Catalog& catalog, uint64_t segment_id) 
   co_return parse_entry(stored);
 }
 
+Task<SegmentScan> scan_available_segments(Catalog& catalog, uint64_t after_id, uint64_t last_id) {
+  const CatalogScan stored =
+      co_await catalog.scan_entry_range(kSegmentKeyPrefix, make_key(after_id), make_key(last_id));
+  SegmentScan scan{.error = stored.error};
+  for (const CatalogEntry& stored_entry : stored.entries) {
+    if (StatusOr<SegmentEntry> entry = parse_entry(stored_entry); entry.ok())
+      scan.entries.push_back(*std::move(entry));
+  }
+  co_return scan;
+}
+
 Task<StatusOr<std::vector<SegmentEntry>>> scan_segments(Catalog& catalog, uint64_t after_id,
                                                         uint64_t last_id) {
-  std::vector<SegmentEntry> entries;
-  std::string cursor = make_key(after_id);
-  const std::string last_key = make_key(last_id);
-  for (size_t page_size = kMinPageSize;; page_size = std::min(2 * page_size, kMaxPageSize)) {
-    CO_ASSIGN_OR_RETURN(const std::vector<CatalogEntry> page,
-                        co_await catalog.scan_entries(kSegmentKeyPrefix, cursor, page_size));
-    for (const CatalogEntry& stored : page) {
-      if (stored.key > last_key) co_return entries;
-      if (StatusOr<SegmentEntry> entry = parse_entry(stored); entry.ok())
-        entries.push_back(*std::move(entry));
-    }
-    if (page.size() < page_size) co_return entries;
-    cursor = page.back().key;
-  }
+  SegmentScan scan = co_await scan_available_segments(catalog, after_id, last_id);
+  CO_RETURN_IF_ERROR(scan.error);
+  co_return std::move(scan.entries);
 }
 
 }  // namespace callcap

@@ -27,4 +27,11 @@ Task<StatusOr<SegmentEntry>> get_segment(Catalog& catalog, uint64_t segment_id);
 Task<StatusOr<std::vector<SegmentEntry>>> scan_segments(Catalog& catalog, uint64_t after_id,
                                                         uint64_t last_id);
 
+struct SegmentScan {
+  std::vector<SegmentEntry> entries;
+  Status error;  // As in CatalogScan.
+};
+// As scan_segments, but also returns the entries of the other index shards if some lack a quorum.
+Task<SegmentScan> scan_available_segments(Catalog& catalog, uint64_t after_id, uint64_t last_id);
+
 }  // namespace callcap

@@ -17,7 +17,16 @@ inline uint64_t get_written_size(const pb::ChunkState& state) {
 }
 
 bool is_chunk_intact(const pb::Segment& segment, const std::optional<pb::ChunkState>& report);
-size_t count_intact_chunks(const pb::Segment& segment, const ChunkReports& reports);
+// The chunks whose report satisfies `is_selected`.
+template <typename Predicate>
+ChunkSet select_reports(const ChunkReports& reports, Predicate is_selected) {
+  ChunkSet chunks;
+  for (size_t index = 0; index < reports.size(); ++index)
+    chunks[index] = reports[index] && is_selected(*reports[index]);
+  return chunks;
+}
+ChunkSet select_existing_chunks(const ChunkReports& reports);
+ChunkSet select_intact_chunks(const pb::Segment& segment, const ChunkReports& reports);
 // True if a chunk of an open segment has been written, and another cannot be confirmed to accept appends.
 bool is_write_interrupted(const ChunkReports& reports);
 

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "cluster/storage_format.h"
+#include "store/audit_requests.h"
 #include "store/placement.h"
 #include "store/schedule.h"
 #include "store/store_rpc.h"
@@ -14,8 +15,8 @@ namespace callcap {
 namespace {
 
 constexpr size_t kMaxStripeDataSize = size_t{16} << 20;
-// Every piece costs a request and a synced write, which the disk saved on a smaller stripe does not justify.
-constexpr size_t kMinWideStripeSize = size_t{1} << 20;
+// Every piece costs a request and a synced write, which the disk saved by smaller pieces does not justify.
+constexpr size_t kMinWidePieceSize = size_t{16} << 10;
 constexpr uint64_t kMinStripesPerDisk = 1024;
 constexpr uint64_t kMaxSegmentDataSize = uint64_t{1} << 30;
 constexpr Duration kAppendTimeout = 15 * kSecond;
@@ -23,7 +24,7 @@ constexpr Duration kAppendTimeout = 15 * kSecond;
 constexpr Duration kSlowHolderTimeout = kSecond;
 // That timeout starts when at most one in this many holders, or the parity count, has yet to answer.
 constexpr size_t kSlowHolderDivisor = 10;
-// Nodes often fail together, and a wide segment is three times as likely to include an undetected failure.
+// Nodes often fail together, and a wide segment is six times as likely to include an undetected failure.
 constexpr Duration kWideSegmentBackoff = 30 * kSecond;
 // The space of a permanent segment is freed only as a whole, so calls that are kept apart do not share one.
 constexpr Duration kPermanentSegmentIdleTimeout = 5 * kSecond;
@@ -147,9 +148,9 @@ Task<StatusOr<SegmentWriter::Locations>> SegmentWriter::write_stripe(
     const std::vector<PlaintextBlock>& blocks, Duration slow_holder_timeout) {
   size_t stripe_size = 0;
   for (const PlaintextBlock& block : blocks) stripe_size += block.bytes.size();
-  const size_t chunk_count = choose_chunk_count(stripe_size);
-  if (open_ && needs_rotation(chunk_count)) close_segment();
-  if (!open_) CO_RETURN_IF_ERROR(co_await open_segment(chunk_count));
+  const size_t max_chunk_count = choose_max_chunk_count(stripe_size);
+  if (open_ && needs_rotation(max_chunk_count)) close_segment();
+  if (!open_) CO_RETURN_IF_ERROR(co_await open_segment(max_chunk_count));
   EncodedStripe stripe = co_await run_in_worker(context_.loop, WorkerPool::kCompute, [&] {
     return encode_stripe(open_->entry.segment, open_->tail, blocks);
   });
@@ -235,69 +236,86 @@ Task<> SegmentWriter::wait_for_space(std::string holder) {
   full_holders_.erase(holder);
 }
 
-// Returns the chunk count for stripes of `stripe_size` bytes if all failure domains are available.
-size_t SegmentWriter::choose_chunk_count(size_t stripe_size) const {
-  const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
-  const StorePool& pool = view->get_store_pools().get_site_pool(site_);
-  const size_t standard_count = get_target_chunk_count(pool.get_domain_count());
+// The result has few values, because a segment is closed as soon as a wider one is possible.
+size_t SegmentWriter::choose_max_chunk_count(size_t stripe_size) const {
   // An auditor could not tell the padding of a wide stripe from a block that is still kept.
-  const bool may_be_wide = lifetime_ != Lifetime::kPermanent && stripe_size >= kMinWideStripeSize &&
-                           context_.loop.get_monotonic_time() >= next_wide_time_ &&
-                           get_writable_format_version(*view) >= 2;
-  return may_be_wide ? find_densest_chunk_count(pool) : standard_count;
+  if (lifetime_ == Lifetime::kPermanent || context_.loop.get_monotonic_time() < next_wide_time_)
+    return kMaxParityGroupSize;
+  return std::clamp(stripe_size / kMinWidePieceSize / kMaxParityGroupSize * kMaxParityGroupSize,
+                    kMaxParityGroupSize, kMaxGroupedChunkCount);
 }
 
-// Returns up to `chunk_count` nodes, or none if too few failure domains are left for a redundant segment.
-std::vector<std::string> SegmentWriter::select_holders(size_t chunk_count) const {
+bool SegmentWriter::is_holder_healthy(const pb::NodeInfo& node) const {
+  return !full_holders_.contains(node.name()) && backoff_.is_healthy(node.name()) &&
+         domain_backoff_.is_healthy(node);
+}
+
+SegmentWriter::Placement SegmentWriter::select_placement(size_t max_chunk_count) const {
   const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
   const StorePool& pool = view->get_store_pools().get_site_pool(site_);
+  std::optional<ErasureCode> grouped_code;
+  std::vector<const pb::NodeInfo*> holders;
+  if (uses_parity_groups(pool) && get_writable_format_version(*view) >= 3) {
+    std::vector<const pb::NodeInfo*> nodes = pool.get_nodes();
+    std::erase_if(nodes, [this](const pb::NodeInfo* node) { return !is_holder_healthy(*node); });
+    const StorePool healthy_pool(std::move(nodes));
+    grouped_code = find_densest_code(healthy_pool, max_chunk_count);
+    if (grouped_code)
+      holders = choose_grouped_holders(healthy_pool, *grouped_code, context_.loop.generate_random());
+  }
+  if (!grouped_code) holders = select_standard_holders(pool);
+  Placement placement{grouped_code.value_or(make_standard_code(holders.size()))};
+  for (const pb::NodeInfo* node : holders) placement.holders.push_back(node->name());
+  return placement;
+}
+
+std::vector<const pb::NodeInfo*> SegmentWriter::select_standard_holders(const StorePool& pool) const {
+  const size_t chunk_count = get_target_chunk_count(pool.get_domain_count());
   const size_t min_count = context_.is_standalone ? 1 : get_min_chunk_count(chunk_count);
   // Surviving two failures matters more than avoiding a holder that failed once.
   const size_t safe_count = std::min(chunk_count, kStandardParityCount + 1);
   // In a cluster of three failure domains, one that fails must not stop the writes.
   const size_t preferred_count = std::max(min_count, std::min(safe_count, chunk_count - 1));
-  const auto choose_names = [&](size_t count, const NodePredicate& is_preferred) {
-    const auto is_eligible = [&](const pb::NodeInfo& node) {
-      return !full_holders_.contains(node.name()) && is_preferred(node);
-    };
-    std::vector<std::string> names;
-    for (const pb::NodeInfo* node : choose_holders(pool, count, context_.loop.generate_random(), is_eligible))
-      names.push_back(node->name());
-    if (names.size() < kMinWideChunkCount) names.resize(std::min(names.size(), kMaxStandardChunkCount));
-    return names;
+  const auto choose_nodes = [&](size_t count, const NodePredicate& is_eligible) {
+    return choose_holders(pool, count, context_.loop.generate_random(), is_eligible);
   };
-  const auto is_reachable = [&](const pb::NodeInfo& node) {
-    return context_.is_standalone || !context_.peers.is_suspected(node.name());
+  const auto is_usable = [&](const pb::NodeInfo& node) {
+    return !full_holders_.contains(node.name()) &&
+           (context_.is_standalone || !context_.peers.is_suspected(node.name()));
   };
-  std::vector<std::string> names = choose_names(chunk_count, [&](const pb::NodeInfo& node) {
-    return backoff_.is_healthy(node.name()) && domain_backoff_.is_healthy(node);
+  std::vector<const pb::NodeInfo*> nodes =
+      choose_nodes(chunk_count, std::bind_front(&SegmentWriter::is_holder_healthy, this));
+  if (nodes.size() >= preferred_count) return nodes;
+  nodes = choose_nodes(safe_count, [&](const pb::NodeInfo& node) {
+    return is_usable(node) && domain_backoff_.is_healthy(node);
   });
-  if (names.size() >= preferred_count) return names;
-  names = choose_names(safe_count, [&](const pb::NodeInfo& node) {
-    return is_reachable(node) && domain_backoff_.is_healthy(node);
-  });
-  if (names.size() < min_count) names = choose_names(safe_count, is_reachable);
+  if (nodes.size() < min_count) nodes = choose_nodes(safe_count, is_usable);
   // A writer that suspects nearly all nodes is probably cut off itself, and its senders will find another.
-  if (names.size() < min_count) names.clear();
-  return names;
+  if (nodes.size() < min_count) nodes.clear();
+  return nodes;
 }
 
-bool SegmentWriter::needs_rotation(size_t chunk_count) const {
+bool SegmentWriter::needs_rotation(size_t max_chunk_count) const {
   const pb::Segment& segment = open_->entry.segment;
   if (context_.clock.get_time() >= open_->rotation_time) return true;
   if (open_->tail.offset * segment.data_chunk_count() >= kMaxSegmentDataSize) return true;
   const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
+  const StorePool& pool = view->get_store_pools().get_site_pool(site_);
   for (const std::string& holder : segment.holders()) {
-    if (!view->get_store_pools().get_site_pool(site_).contains_node(holder) ||
-        context_.peers.is_suspected(holder))
-      return true;
+    if (!pool.contains_node(holder) || context_.peers.is_suspected(holder)) return true;
   }
-  return get_chunk_count(segment) < chunk_count &&
-         select_holders(chunk_count).size() > get_chunk_count(segment);
+  const auto may_stop = [this](const std::string& holder) { return is_in_maintenance(context_, holder); };
+  if (std::ranges::any_of(segment.holders(), may_stop) &&
+      std::ranges::none_of(select_placement(max_chunk_count).holders, may_stop))
+    return true;
+  const size_t target_count =
+      uses_parity_groups(pool) ? max_chunk_count : get_target_chunk_count(pool.get_domain_count());
+  return get_chunk_count(segment) < target_count &&
+         select_placement(max_chunk_count).holders.size() > get_chunk_count(segment);
 }
 
-Task<Status> SegmentWriter::open_segment(size_t chunk_count) {
-  const std::vector<std::string> holders = select_holders(chunk_count);
+Task<Status> SegmentWriter::open_segment(size_t max_chunk_count) {
+  const auto [code, holders] = select_placement(max_chunk_count);
   if (holders.empty() && !full_holders_.empty()) {
     co_return absl::ResourceExhaustedError(
         fmt::format("the disks of {} store nodes are full", full_holders_.size()));
@@ -310,7 +328,9 @@ Task<Status> SegmentWriter::open_segment(size_t chunk_count) {
                                                                       context_.retention, retention_limit_))};
   pb::Segment& segment = opened.entry.segment;
   segment.set_id(std::max<uint64_t>(1, context_.loop.generate_random()));
-  segment.set_data_chunk_count(get_data_chunk_count(holders.size()));
+  segment.set_data_chunk_count(code.data_count);
+  segment.set_group_count(code.group_count);
+  segment.set_site(site_);
   segment.mutable_holders()->Assign(holders.begin(), holders.end());
   segment.set_write_deadline(opened.rotation_time + kAppendTimeout);
   segment.set_is_permanent(lifetime_ == Lifetime::kPermanent);
@@ -327,6 +347,7 @@ Task<Status> SegmentWriter::open_segment(size_t chunk_count) {
   }
   unconfirmed_entries_[segment.id()] = opened.entry;
   context_.loop.spawn_task(rewrite_entry(segment.id()));
+  context_.loop.spawn_task(announce_entry(segment.id()));
   ++opened.entry.version;
   open_ = std::move(opened);
   co_return absl::OkStatus();
@@ -342,6 +363,11 @@ Task<> SegmentWriter::rewrite_entry(uint64_t segment_id) {
     is_done = is_closed && status.ok();
   }
   unconfirmed_entries_.erase(segment_id);
+}
+
+Task<> SegmentWriter::announce_entry(uint64_t segment_id) {
+  while (unconfirmed_entries_.contains(segment_id) && !(co_await announce_segment(context_, segment_id)).ok())
+    co_await sleep_for(context_.loop, kEntryRewriteInterval);
 }
 
 // A failed write may have reached one replica. If a holder is then destroyed, no auditor can tell that the

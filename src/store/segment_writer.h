@@ -39,6 +39,10 @@ class SegmentWriter {
     SegmentTail tail;
     Timestamp rotation_time = 0;
   };
+  struct Placement {
+    ErasureCode code;
+    std::vector<std::string> holders;  // Empty if too few failure domains are left for a redundant segment.
+  };
   using Locations = std::vector<pb::BlockLocation>;
 
   Task<> process_queue();
@@ -48,12 +52,15 @@ class SegmentWriter {
   Task<Status> append_pieces(const EncodedStripe& stripe, Duration slow_holder_timeout);
   Task<StatusOr<pb::Empty>> append_piece(std::string holder, WithAttachments<pb::AppendPieceRequest> request);
   void record_failure(const std::string& holder);
-  size_t choose_chunk_count(size_t stripe_size) const;
-  std::vector<std::string> select_holders(size_t chunk_count) const;
-  bool needs_rotation(size_t chunk_count) const;
+  size_t choose_max_chunk_count(size_t stripe_size) const;
+  Placement select_placement(size_t max_chunk_count) const;
+  std::vector<const pb::NodeInfo*> select_standard_holders(const StorePool& pool) const;
+  bool is_holder_healthy(const pb::NodeInfo& node) const;
+  bool needs_rotation(size_t max_chunk_count) const;
   Task<> wait_for_space(std::string holder);
-  Task<Status> open_segment(size_t chunk_count);
+  Task<Status> open_segment(size_t max_chunk_count);
   Task<> rewrite_entry(uint64_t segment_id);
+  Task<> announce_entry(uint64_t segment_id);
   Task<> close_abandoned_entries();
   void close_segment();
 
@@ -66,7 +73,7 @@ class SegmentWriter {
   DomainBackoff domain_backoff_;
   std::set<std::string> full_holders_;
   Timestamp next_attempt_time_ = -kMaxTimestamp;  // Monotonic. Until then, stripes fail with `last_status_`.
-  Timestamp next_wide_time_ = -kMaxTimestamp;     // Monotonic. Until then, new segments are not wide.
+  Timestamp next_wide_time_ = -kMaxTimestamp;     // Monotonic. Until then, new segments are narrow.
   std::deque<QueuedBlock> queue_;
   Condition queue_changed_;
   bool is_processing_ = false;

@@ -5,14 +5,14 @@
 namespace callcap {
 
 bool is_segment_readable(const pb::Segment& segment, const NodeNamePredicate& is_available) {
-  size_t chunk_count = 0;
+  ChunkSet available;
   for (size_t index = 0; index < get_chunk_count(segment); ++index) {
-    chunk_count += is_available(segment.holders(static_cast<int>(index))) ||
-                   std::ranges::any_of(segment.copies(), [&](const pb::Segment::Copy& copy) {
-                     return copy.index() == index && is_available(copy.holder());
-                   });
+    available[index] = is_available(segment.holders(static_cast<int>(index))) ||
+                       std::ranges::any_of(segment.copies(), [&](const pb::Segment::Copy& copy) {
+                         return copy.index() == index && is_available(copy.holder());
+                       });
   }
-  return chunk_count >= segment.data_chunk_count();
+  return is_segment_migrated(segment) || is_recoverable(get_code(segment), available);
 }
 
 bool can_pool_write(const StorePool& pool, const NodeNamePredicate& is_available) {

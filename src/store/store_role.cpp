@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "store/audit_requests.h"
 #include "store/chunk_maintenance.h"
 #include "store/chunk_rebuilder.h"
 #include "store/placement.h"
@@ -36,7 +37,7 @@ class StoreRole final : public Role {
         rebuilder_(context, chunks_),
         writer_(context, catalog),
         collector_(context, writer_),
-        auditor_(context, catalog) {}
+        auditor_(context, catalog, 1) {}
 
   void start_serving() override {
     register_rpc(context_.network, kWriteFragments,
@@ -48,6 +49,10 @@ class StoreRole final : public Role {
   void report_status(pb::NodeStatus& status) const override {
     report_problems(status);
     report_metrics(status);
+    std::set<std::string> incomplete_holders = auditor_.list_incomplete_holders();
+    if (!is_inventory_verified_ || !chunks_.check_disk_errors().ok())
+      incomplete_holders.insert(context_.name);
+    for (const std::string& node : incomplete_holders) status.add_incomplete_holders(node);
   }
 
  private:
@@ -67,7 +72,8 @@ class StoreRole final : public Role {
     co_await chunks_.verify_recent_chunks();
     co_await chunks_.load_file_sizes();
     // Only the auditors can tell whether this disk is old or was replaced.
-    co_await request_all_audits(context_);
+    if (!context_.membership.is_new_node())
+      co_await request_node_audits(context_, std::vector(1, context_.name));
     is_inventory_verified_ = true;
   }
 
@@ -88,6 +94,10 @@ class StoreRole final : public Role {
     register_rpc(network, kCheckChunks, [this](auto request) -> Task<StatusOr<pb::CheckChunksResponse>> {
       pb::CheckChunksResponse response;
       for (const auto& query : request.queries()) *response.add_states() = chunks_.check_chunk(query);
+      if (request.has_inventory()) {
+        *response.mutable_inventory() =
+            list_inventory_changes(chunks_.get_inventory(), request.inventory(), context_.clock.get_time());
+      }
       response.set_is_disk_full(is_disk_full());
       co_return response;
     });
@@ -196,6 +206,8 @@ class StoreRole final : public Role {
                chunks_.get_damaged_chunk_count());
     add_metric(status, "store_rebuilt_chunks_total", "Chunks rebuilt on this node.",
                rebuilder_.get_rebuilt_chunk_count());
+    add_metric(status, "store_repair_received_bytes_total", "Bytes from which this node rebuilt chunks.",
+               rebuilder_.get_received_size());
     add_metric(status, "store_buffered_bytes", "Received fragment bytes that are not yet durable.",
                input.buffered_size);
     add_metric(status, "store_fragment_bytes_total", "Fragment bytes received for encoding.",

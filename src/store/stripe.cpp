@@ -93,7 +93,7 @@ EncodedStripe encode_stripe(const pb::Segment& segment, const SegmentTail& tail,
   first_location.set_piece_size(piece_size);
   EncodedStripe stripe;
   stripe.locations = fill_data_pieces(first_location, blocks, std::span(pieces).first(data_count));
-  compute_parity(pieces, data_count, piece_size);
+  compute_parity(get_code(segment), pieces, piece_size);
 
   stripe.tail.offset = tail.offset + end - start;
   for (size_t index = 0; index < buffers.size(); ++index) {

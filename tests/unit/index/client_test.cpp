@@ -326,6 +326,24 @@ TEST_F(ClientTest, CatalogKeepsTheNewestVersionAndScansInOrder) {
       ElementsAre(testing::Field(&CatalogEntry::key, "a/20"), testing::Field(&CatalogEntry::key, "a/22")));
 }
 
+TEST_F(ClientTest, CatalogRangeHasTheEntriesOfTheShardsWithAQuorum) {
+  start_cluster(5);
+  for (int index = 10; index < 90; ++index)
+    ASSERT_TRUE(run_task(get_client().put_entry({"a/" + std::to_string(index), 1, "value"})).ok());
+  const CatalogScan scan = run_task(get_client().scan_entry_range("a/", "a/19", "a/79"));
+  EXPECT_TRUE(scan.error.ok());
+  ASSERT_EQ(scan.entries.size(), 60);
+  EXPECT_EQ(scan.entries.front().key, "a/20");
+  for (const char* node : {"index1", "index2"}) get_node(node).kill_process();
+  const CatalogScan partial_scan = run_task(get_client().scan_entry_range("a/", "a/19", "a/79"));
+  EXPECT_TRUE(absl::IsUnavailable(partial_scan.error));
+  const auto is_readable = [&](const CatalogEntry& entry) {
+    return run_task(get_client().get_entry(entry.key)).ok();
+  };
+  EXPECT_EQ(partial_scan.entries.size(), std::ranges::count_if(scan.entries, is_readable));
+  EXPECT_FALSE(partial_scan.entries.empty());
+}
+
 TEST_F(ClientTest, CoverageListsOutages) {
   start_cluster();
   get_node("relay").kill_process();

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "unit/store/store_cluster.h"
+#include "unit/store/stored_segments.h"
 
 namespace callcap {
 namespace {
@@ -13,12 +13,6 @@ void assign_domains(StoreCluster& cluster, size_t store_count, size_t domain_cou
   }
 }
 
-bool is_healthy(StoreCluster& cluster) {
-  return std::ranges::all_of(cluster.get_nodes(), [&](const auto& entry) {
-    return cluster.get_status(*entry.second).problems().empty();
-  });
-}
-
 TEST(StoreFailureDomainTest, SurvivesAnyMergedDomainOnceHealthy) {
   for (const auto& [store_count, domain_count] : {std::pair<size_t, size_t>(9, 3), {21, 3}, {6, 2}}) {
     for (size_t lost_domain = 0; lost_domain < domain_count; ++lost_domain) {
@@ -27,8 +21,8 @@ TEST(StoreFailureDomainTest, SurvivesAnyMergedDomainOnceHealthy) {
       cluster.write_slices(2, 12);
       ASSERT_TRUE(cluster.are_all_readable());
       assign_domains(cluster, store_count, domain_count);
-      EXPECT_FALSE(is_healthy(cluster));
-      ASSERT_TRUE(cluster.run_until([&] { return is_healthy(cluster); }, kMinute));
+      EXPECT_FALSE(is_cluster_healthy(cluster));
+      ASSERT_TRUE(cluster.run_until([&] { return is_cluster_healthy(cluster); }, kMinute));
       for (size_t index = lost_domain; index < store_count; index += domain_count)
         cluster.get_store(index).lose_power();
       EXPECT_TRUE(cluster.are_all_readable());
@@ -53,7 +47,7 @@ TEST(StoreFailureDomainTest, ReplacesLostCopiesAndRemovesUnneededOnes) {
   cluster.get_store(0).get_disk().restore_snapshot({});
   cluster.get_store(0).start_process();
   cluster.run_for(10 * kMinute);
-  EXPECT_TRUE(is_healthy(cluster));
+  EXPECT_TRUE(is_cluster_healthy(cluster));
   EXPECT_EQ(cluster.sum_metric("store_chunks"), expected_count);
 
   assign_domains(cluster, 9, 9);

@@ -17,7 +17,8 @@ TEST(ErasureCodeTest, ReconstructsAnyTwoPieces) {
       std::vector<uint8_t*> addresses;
       for (size_t index = 0; index < data_count + 2; ++index)
         addresses.push_back(pieces.emplace_back(make_random_bytes(size, index)).data());
-      compute_parity(addresses, data_count, size);
+      const ErasureCode code{data_count, data_count + 2};
+      compute_parity(code, addresses, size);
       for (size_t lost = 0; lost < pieces.size() * pieces.size(); ++lost) {
         const size_t first = lost / pieces.size();
         const size_t second = lost % pieces.size();
@@ -27,7 +28,7 @@ TEST(ErasureCodeTest, ReconstructsAnyTwoPieces) {
           if (index != first && index != second) sources.push_back({index, pieces[index]});
         }
         Bytes result(size);
-        reconstruct_piece(sources, first, result.data());
+        reconstruct_piece(code, sources, first, result.data());
         ASSERT_EQ(result, pieces[first]);
       }
     }
@@ -41,7 +42,8 @@ TEST(ErasureCodeTest, ReconstructsAnyThreePiecesOfTheWidestStripe) {
   std::vector<uint8_t*> addresses;
   for (size_t index = 0; index < kDataCount + 3; ++index)
     addresses.push_back(pieces.emplace_back(make_random_bytes(kSize, index)).data());
-  compute_parity(addresses, kDataCount, kSize);
+  const ErasureCode code{kDataCount, kDataCount + 3};
+  compute_parity(code, addresses, kSize);
   const size_t count = pieces.size();
   for (size_t combination = 0; combination < count * count * count; ++combination) {
     const std::array lost = {combination % count, combination / count % count, combination / count / count};
@@ -53,7 +55,7 @@ TEST(ErasureCodeTest, ReconstructsAnyThreePiecesOfTheWidestStripe) {
     }
     for (const size_t index : lost) {
       Bytes result(kSize);
-      reconstruct_piece(sources, index, result.data());
+      reconstruct_piece(code, sources, index, result.data());
       ASSERT_EQ(result, pieces[index]);
     }
   }
@@ -64,7 +66,7 @@ TEST(ErasureCodeTest, ComputesTheSpecifiedParity) {
   Bytes pieces = make_random_bytes(kDataCount + 3, 1);
   std::vector<uint8_t*> addresses;
   for (uint8_t& piece : pieces) addresses.push_back(&piece);
-  compute_parity(addresses, kDataCount, 1);
+  compute_parity({kDataCount, kDataCount + 3}, addresses, 1);
   for (size_t row = 0; row < 3; ++row) {
     unsigned expected = 0;
     for (size_t index = kDataCount; index-- > 0;) {

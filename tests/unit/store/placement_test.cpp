@@ -29,27 +29,78 @@ TEST(PlacementTest, ChoosesWidthByDomainCount) {
       {9, "6+2"}, {10, "8+2"}, {11, "8+2"}, {12, "9+2"}, {21, "18+2"}, {400, "18+2"}};
   for (const auto& [domain_count, expected] : expected_widths) {
     const size_t chunk_count = get_target_chunk_count(domain_count);
-    const size_t data_count = get_data_chunk_count(chunk_count);
+    const size_t data_count = make_standard_code(chunk_count).data_count;
     EXPECT_EQ(fmt::format("{}+{}", data_count, chunk_count - data_count), expected) << domain_count;
   }
 }
 
-TEST(PlacementTest, ChoosesTheWidthThatFitsTheMostData) {
-  const auto get_width = [](int node_count, int large_node_count) {
-    pb::ClusterState state = make_state(node_count, 1);
+TEST(PlacementTest, ChoosesTheCodeThatFitsTheMostData) {
+  const auto get_code_name = [](int node_count, int large_node_count,
+                                int nodes_per_domain = 1) -> std::string {
+    pb::ClusterState state = make_state(node_count, nodes_per_domain);
     for (int index = 0; index < node_count; ++index)
       state.mutable_nodes(index)->set_disk_total_bytes(uint64_t{index < large_node_count ? 20U : 1U} << 40);
-    const size_t chunk_count = find_densest_chunk_count(ClusterView(state).get_store_pool("store000"));
-    const size_t data_count = get_data_chunk_count(chunk_count);
-    return fmt::format("{}+{}", data_count, chunk_count - data_count);
+    const ClusterView view(state);
+    if (!uses_parity_groups(view.get_store_pool("store000"))) return "standard";
+    const ErasureCode code =
+        find_densest_code(view.get_store_pool("store000"), kMaxGroupedChunkCount).value();
+    return fmt::format("{} groups of {}", code.group_count, code.chunk_count / code.group_count);
   };
-  EXPECT_EQ(get_width(12, 0), "9+2");
-  EXPECT_EQ(get_width(31, 0), "18+2");
-  EXPECT_EQ(get_width(32, 0), "28+3");
-  EXPECT_EQ(get_width(64, 0), "60+3");
-  EXPECT_EQ(get_width(400, 0), "60+3");
-  EXPECT_EQ(get_width(400, 1), "60+3");
-  EXPECT_EQ(get_width(70, 22), "18+2");
+  EXPECT_EQ(get_code_name(63, 0), "standard");
+  EXPECT_EQ(get_code_name(64, 0), "3 groups of 20");
+  EXPECT_EQ(get_code_name(400, 0), "6 groups of 20");
+  EXPECT_EQ(get_code_name(400, 1), "6 groups of 20");
+  EXPECT_EQ(get_code_name(70, 22), "1 groups of 20");
+  EXPECT_EQ(get_code_name(400, 0, 20), "6 groups of 20");
+  EXPECT_EQ(get_code_name(133, 0, 19), "17 groups of 7");
+  EXPECT_EQ(get_code_name(120, 0, 20), "standard");
+}
+
+TEST(PlacementTest, GroupedSegmentSurvivesAnyRackWithParityToSpare) {
+  for (const size_t nodes_per_rack : {13, 20, 57}) {
+    const ClusterView view(make_state(400, nodes_per_rack));
+    const StorePool& pool = view.get_store_pool("store000");
+    const ErasureCode code = find_densest_code(pool, kMaxGroupedChunkCount).value();
+    for (uint64_t seed = 0; seed < 20; ++seed) {
+      const std::vector<const pb::NodeInfo*> holders = choose_grouped_holders(pool, code, seed);
+      ASSERT_EQ(std::set(holders.begin(), holders.end()).size(), code.chunk_count);
+      for (const pb::NodeInfo* failed : holders) {
+        ChunkSet available;
+        for (size_t index = 0; index < holders.size(); ++index)
+          available[index] = holders[index]->failure_domain() != failed->failure_domain();
+        ASSERT_GE(count_tolerated_losses(code, available), 3);
+      }
+    }
+  }
+}
+
+TEST(PlacementTest, NodesOfOneMachineHoldOneChunkOfASegment) {
+  pb::ClusterState state = make_state(200, 20);
+  for (int index = 0; index < state.nodes_size(); ++index) {
+    const std::array<uint8_t, 4> address = {198, 18, 0, static_cast<uint8_t>(index / 2)};
+    state.mutable_nodes(index)->set_rpc_endpoint(
+        encode_endpoint({IpAddress::from_ipv4(address.data()), static_cast<uint16_t>(7100 + index)}));
+  }
+  const ClusterView view(state);
+  const StorePool& pool = view.get_store_pool("store000");
+  const ErasureCode code = find_densest_code(pool, kMaxGroupedChunkCount).value();
+  std::set<std::string> machines;
+  for (const pb::NodeInfo* node : choose_grouped_holders(pool, code, 1)) machines.insert(get_machine(*node));
+  EXPECT_EQ(machines.size(), code.chunk_count);
+  EXPECT_EQ(code.chunk_count, 90);
+}
+
+TEST(PlacementTest, QuarterMoreEmptyMachinesGetAThirdOfTheWritesAtMost) {
+  pb::ClusterState state = make_state(500);
+  for (int index = 0; index < 500; ++index)
+    state.mutable_nodes(index)->set_free_disk_sixteenths(index < 400 ? 2 : 16);
+  const ClusterView view(state);
+  double new_count = 0;
+  for (uint64_t seed = 0; seed < 1000; ++seed) {
+    for (const pb::NodeInfo* node : choose_holders(view.get_store_pool("store000"), 20, seed, accept_node))
+      new_count += node->name() >= "store400";
+  }
+  EXPECT_NEAR(new_count / 20'000, 0.32, 0.02);
 }
 
 TEST(PlacementTest, UsesEachDomainOnceAndSkipsInactiveNodes) {
@@ -63,7 +114,7 @@ TEST(PlacementTest, UsesEachDomainOnceAndSkipsInactiveNodes) {
   EXPECT_EQ(domains, (std::multiset<std::string>{"rack1", "rack2", "rack3"}));
 }
 
-TEST(PlacementTest, DrawsHoldersInProportionToFreeSpace) {
+TEST(PlacementTest, DrawsHoldersInProportionToCapacity) {
   pb::ClusterState state = make_state(100);
   state.mutable_nodes(0)->set_disk_total_bytes(uint64_t{3} << 40);
   state.mutable_nodes(1)->set_free_disk_sixteenths(1);

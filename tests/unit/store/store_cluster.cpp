@@ -59,7 +59,15 @@ class RemoteCatalog final : public Catalog {
   }
   Task<StatusOr<CatalogEntry>> get_entry(std::string key) override {
     CO_RETURN_IF_ERROR(check_link());
-    co_return co_await cluster_.get_catalog().get_entry(key);
+    CO_ASSIGN_OR_RETURN(const CatalogEntry entry, co_await cluster_.get_catalog().get_entry(key));
+    count_bytes(entry);
+    co_return entry;
+  }
+  Task<CatalogScan> scan_entry_range(std::string prefix, std::string start_after,
+                                     std::string last_key) override {
+    const CatalogScan scan = co_await Catalog::scan_entry_range(prefix, start_after, last_key);
+    for (const CatalogEntry& entry : scan.entries) count_bytes(entry);
+    co_return scan;
   }
   Task<StatusOr<std::vector<CatalogEntry>>> scan_entries(std::string prefix, std::string start_after,
                                                          size_t limit) override {
@@ -72,6 +80,10 @@ class RemoteCatalog final : public Catalog {
   }
 
  private:
+  void count_bytes(const CatalogEntry& entry) {
+    cluster_.get_links().byte_counts["catalog"] += entry.key.size() + entry.value.size();
+  }
+
   Status check_link() const {
     const std::pair link(cluster_.get_node(node_).get_address(), cluster_.get_node("relay").get_address());
     return cluster_.get_links().blocked_links.contains(link) ? absl::UnavailableError("no index quorum")

@@ -1,10 +1,12 @@
+#include <gmock/gmock.h>
+
 #include "store/placement.h"
-#include "unit/store/store_cluster.h"
+#include "unit/store/stored_segments.h"
 
 namespace callcap {
 namespace {
 
-// Gives segments of 150 s and a repair delay of 75 s.
+// Gives segments of 150 s and repair delays of 75 s and 450 s.
 constexpr Duration kRetention = 20 * kMinute;
 constexpr size_t kPacketCount = 300;
 // Calls of kPacketCount packets that give a stripe of over 1 MiB.
@@ -25,73 +27,172 @@ pb::Segment write_stripe(StoreCluster& cluster, size_t call_count = kLargeCallCo
                             &pb::Segment::id);
 }
 
-void stop_holders(StoreCluster& cluster, const pb::Segment& segment, size_t count) {
-  for (const std::string& holder : segment.holders()) {
+void stop_holders(StoreCluster& cluster, const pb::Segment& segment, size_t count, size_t step = 1) {
+  for (size_t index = 0; index < get_chunk_count(segment); index += step) {
+    const std::string& holder = segment.holders(index);
     if (count == 0 || holder == "store0" || !cluster.get_node(holder).is_running()) continue;
     cluster.get_node(holder).lose_power();
     --count;
   }
 }
 
+void erase_disk(SimulatedNode& node) {
+  node.lose_power();
+  node.get_disk().restore_snapshot({});
+  node.start_process();
+}
+
 TEST(WideSegmentTest, WidensOnlyForLargeStripes) {
-  StoreCluster cluster(64);
-  const pb::Segment standard = write_stripe(cluster, 5);
-  EXPECT_EQ(standard.data_chunk_count(), 18);
-  EXPECT_EQ(standard.format_version(), 1);
-  const pb::Segment wide = write_stripe(cluster);
-  EXPECT_EQ(wide.data_chunk_count(), 60);
-  EXPECT_EQ(get_parity_count(wide), 3);
-  EXPECT_EQ(wide.format_version(), 2);
-  EXPECT_EQ(write_stripe(cluster, 5).id(), wide.id());
+  StoreCluster cluster(130);
+  const pb::Segment narrow = write_stripe(cluster, 5);
+  EXPECT_EQ(get_code(narrow), make_grouped_code(1, 20));
+  EXPECT_EQ(narrow.format_version(), 3);
+  EXPECT_EQ(get_code(write_stripe(cluster)), make_grouped_code(3, 20));
+  const pb::Segment widest = write_stripe(cluster, 2 * kLargeCallCount);
+  EXPECT_EQ(get_code(widest), make_grouped_code(6, 20));
+  EXPECT_EQ(write_stripe(cluster, 5).id(), widest.id());
   EXPECT_TRUE(cluster.are_all_readable());
 }
 
 TEST(WideSegmentTest, WaitsUntilEveryMemberReadsTheFormat) {
-  StoreCluster cluster(40);
-  const pb::NodeInfo upgraded = *cluster.get_membership().get_view()->find_node("gateway");
+  StoreCluster cluster(64);
+  const pb::NodeInfo upgraded = *cluster.get_membership().get_view()->find_node("store1");
   pb::NodeInfo old_release = upgraded;
-  old_release.clear_storage_format_version();
+  old_release.set_storage_format_version(2);
   cluster.get_membership().register_node(old_release);
   const pb::Segment segment = write_stripe(cluster);
-  EXPECT_EQ(get_chunk_count(segment), 20);
+  EXPECT_EQ(get_code(segment), (ErasureCode{18, 20}));
   EXPECT_EQ(segment.format_version(), 1);
   cluster.get_membership().register_node(upgraded);
-  EXPECT_EQ(get_chunk_count(write_stripe(cluster)), 39);
+  EXPECT_EQ(get_chunk_count(write_stripe(cluster)), 60);
 }
 
-TEST(WideSegmentTest, SurvivesThreeFailuresAndThreeMoreAfterRepair) {
+TEST(WideSegmentTest, SurvivesFourFailuresInAGroupAndFourMoreAfterRepair) {
   StoreCluster cluster(68, {.retention = kRetention});
   write_stripe(cluster);
   const pb::Segment segment = write_stripe(cluster);
-  stop_holders(cluster, segment, 3);
+  stop_holders(cluster, segment, 4, segment.group_count());
   EXPECT_TRUE(cluster.are_all_readable());
   cluster.run_for(7 * kMinute);
-  EXPECT_EQ(cluster.sum_metric("store_rebuilt_chunks_total"), 3);
+  EXPECT_EQ(cluster.sum_metric("store_rebuilt_chunks_total"), 4);
   EXPECT_EQ(cluster.sum_metric("store_degraded_segments"), 0);
   EXPECT_EQ(cluster.sum_metric("store_reduced_tolerance_segments"), 0);
-  stop_holders(cluster, segment, 3);
+  stop_holders(cluster, segment, 4, segment.group_count());
   EXPECT_TRUE(cluster.are_all_readable());
 }
 
-TEST(WideSegmentTest, RecoversTheSegmentOfAFailedWriterWithoutASpareDomain) {
-  StoreCluster cluster(32, {.retention = kRetention});
+TEST(WideSegmentTest, RecoversTheSegmentOfAFailedWriterWithoutASpareMachine) {
+  StoreCluster cluster(64, {.retention = kRetention});
   const pb::Segment segment = write_stripe(cluster);
-  ASSERT_EQ(get_parity_count(segment), 3);
+  ASSERT_EQ(get_chunk_count(segment), 60);
   cluster.get_store(0).lose_power();
-  stop_holders(cluster, segment, 2);
-  cluster.run_for(7 * kMinute);
+  stop_holders(cluster, segment, 5);
+  cluster.run_for(10 * kMinute);
   EXPECT_EQ(cluster.sum_metric("store_degraded_segments"), 0);
-  stop_holders(cluster, segment, 1);
+  stop_holders(cluster, segment, 2);
   EXPECT_TRUE(cluster.are_all_readable());
 }
 
-TEST(WideSegmentTest, RetriesWithAStandardSegmentAndWidensAgain) {
+TEST(WideSegmentTest, RetriesWithANarrowSegmentAndWidensAgain) {
   StoreCluster cluster(70);
   stop_holders(cluster, write_stripe(cluster), 6);
   EXPECT_EQ(get_chunk_count(write_stripe(cluster)), 20);
   cluster.run_for(30 * kSecond);
-  EXPECT_EQ(get_chunk_count(write_stripe(cluster)), 63);
+  EXPECT_EQ(get_chunk_count(write_stripe(cluster)), 60);
   EXPECT_LT(cluster.get_max_acknowledgement_delay(), 5 * kSecond);
+}
+
+TEST(WideSegmentTest, ReadsWritesAndRepairsWithoutARack) {
+  StoreCluster cluster(0, {.retention = kRetention});
+  for (size_t index = 0; index < 80; ++index) {
+    pb::NodeInfo info;
+    info.set_failure_domain("rack" + std::to_string(index / 8));
+    cluster.add_store(info);
+  }
+  cluster.run_for(kSecond);
+  EXPECT_EQ(get_code(write_stripe(cluster)), make_grouped_code(6, 10));
+  for (size_t index = 8; index < 18; ++index) cluster.get_store(index).lose_power();
+  EXPECT_TRUE(cluster.are_all_readable());
+  write_stripe(cluster);
+  cluster.run_for(10 * kMinute);
+  EXPECT_EQ(cluster.sum_metric("store_degraded_segments"), 0);
+  ASSERT_TRUE(is_cluster_healthy(cluster));
+  for (size_t index = 24; index < 32; ++index) cluster.get_store(index).lose_power();
+  EXPECT_TRUE(cluster.are_all_readable());
+}
+
+TEST(WideSegmentTest, RepairReadsUnder20BytesPerLostByte) {
+  StoreCluster cluster(130);
+  StoredSegments stored(cluster);
+  std::vector<pb::Segment> segments;
+  while (segments.size() < 12) segments.push_back(stored.add_segment(make_grouped_code(6, 20), 10'000));
+  stored.restart_stores();
+  const uint64_t lost_size = cluster.get_store(0).get_disk().get_used_size();
+  erase_disk(cluster.get_store(0));
+  cluster.run_for(kMinute);
+  EXPECT_TRUE(is_cluster_healthy(cluster));
+  // One request per chunk finds its holder empty.
+  EXPECT_EQ(cluster.get_links().request_counts["repair.read_pieces"],
+            20 * cluster.sum_metric("store_rebuilt_chunks_total"));
+  EXPECT_NEAR(cluster.sum_metric("store_repair_received_bytes_total") / lost_size, 19, 0.1);
+  stop_holders(cluster, segments.front(), 4, 6);
+  EXPECT_TRUE(stored.are_all_readable());
+}
+
+TEST(WideSegmentTest, ReadDoesNotWaitForASilentMemberOfTheGroup) {
+  StoreCluster cluster(64);
+  StoredSegments stored(cluster);
+  const pb::Segment segment = stored.add_segment(make_grouped_code(3, 20), 100);
+  stored.restart_stores();
+  cluster.get_node(segment.holders(0)).kill_process();
+  cluster.get_node(segment.holders(57)).lose_power();
+  const Timestamp start = cluster.get_time();
+  EXPECT_TRUE(stored.are_all_readable());
+  EXPECT_LT(cluster.get_time() - start, 200 * kMillisecond);
+}
+
+TEST(WideSegmentTest, UnreadableBlockNamesItsFailedHolders) {
+  StoreCluster cluster(64);
+  StoredSegments stored(cluster);
+  const pb::Segment segment = stored.add_segment(make_grouped_code(3, 20), 100);
+  stored.restart_stores();
+  for (int index = 0; index < 15; index += 3) cluster.get_node(segment.holders(index)).kill_process();
+  const std::string message = stored.are_all_readable().message();
+  EXPECT_THAT(message, testing::StartsWith("UNAVAILABLE"));
+  for (int index = 0; index < 15; index += 3)
+    EXPECT_THAT(message, testing::HasSubstr(segment.holders(index) + ":"));
+}
+
+TEST(WideSegmentTest, ReadsAndRepairsTheCodesOfEarlierReleases) {
+  StoreCluster cluster(68);
+  StoredSegments stored(cluster);
+  const pb::Segment segment = stored.add_segment({60, 63}, 1000);
+  EXPECT_EQ(segment.format_version(), 2);
+  stored.restart_stores();
+  stop_holders(cluster, segment, 3);
+  EXPECT_TRUE(stored.are_all_readable());
+  cluster.run_for(2 * kMinute);
+  EXPECT_EQ(cluster.sum_metric("store_rebuilt_chunks_total"), 3);
+  stop_holders(cluster, segment, 3);
+  EXPECT_TRUE(stored.are_all_readable());
+}
+
+TEST(WideSegmentTest, RebuildsLostCatalogEntriesOfEachCode) {
+  StoreCluster cluster(64);
+  StoredSegments stored(cluster);
+  std::map<uint64_t, ErasureCode> codes;
+  for (const ErasureCode& code :
+       {make_grouped_code(3, 20), make_grouped_code(6, 10), make_grouped_code(2, 10),
+        make_grouped_code(1, 20), ErasureCode{18, 20}, ErasureCode{60, 63}})
+    codes[stored.add_segment(code, 100).id()] = code;
+  stored.restart_stores();
+  cluster.get_catalog().erase_entries();
+  erase_disk(cluster.get_store(0));
+  cluster.run_for(7 * kMinute);
+  std::map<uint64_t, ErasureCode> rebuilt_codes;
+  for (const pb::Segment& segment : cluster.get_segments()) rebuilt_codes[segment.id()] = get_code(segment);
+  EXPECT_EQ(rebuilt_codes, codes);
+  EXPECT_TRUE(stored.are_all_readable());
 }
 
 }  // namespace
