@@ -1,11 +1,12 @@
 #include <gmock/gmock.h>
 
 #include "store/chunk_store.h"
+#include "store/repair_plan.h"
 #include "store/segment_catalog.h"
 #include "store/segment_health.h"
 #include "store/store_rpc.h"
 #include "store/stripe.h"
-#include "unit/store/store_cluster.h"
+#include "unit/store/stored_segments.h"
 
 namespace callcap {
 namespace {
@@ -136,7 +137,8 @@ TEST(StoreRepairTest, AuditsOfALargeClusterSkipNodesWithoutChunksAndStillRepairE
   cluster.write_slices(2, 12);
   const pb::Segment segment = cluster.get_segments().front();
   for (const int index : {0, 1}) cluster.get_node(segment.holders(index)).lose_power();
-  cluster.run_for(kRepairDuration);
+  // These segments have four parity chunks, so their repair is lazy.
+  cluster.run_for(get_outage_timeout(kRetention, 2) + kRepairDuration / 2);
   EXPECT_TRUE(is_fully_redundant(cluster));
 }
 
@@ -230,12 +232,6 @@ TEST(StoreRepairTest, RepairsEmptyAndOldDisks) {
   }
 }
 
-bool is_healthy(StoreCluster& cluster) {
-  return std::ranges::all_of(cluster.get_nodes(), [&](const auto& entry) {
-    return cluster.get_status(*entry.second).problems().empty();
-  });
-}
-
 // The segments are open, and their writers have nothing more to write.
 TEST(StoreRepairTest, ReportsProblemUntilOldEmptyOrDamagedDiskIsRepaired) {
   for (uint64_t seed = 1; seed <= 30; ++seed) {
@@ -247,10 +243,10 @@ TEST(StoreRepairTest, ReportsProblemUntilOldEmptyOrDamagedDiskIsRepaired) {
     cluster.write_slices(2, 10);
     disks[1] = node.get_disk().take_snapshot();
     for (auto& [path, content] : disks[1]) content[kPieceHeaderSize] ^= 1;
-    ASSERT_TRUE(is_healthy(cluster));
+    ASSERT_TRUE(is_cluster_healthy(cluster));
 
     restart_with_disk(node, disks[seed % disks.size()]);
-    ASSERT_TRUE(cluster.run_until([&] { return is_healthy(cluster); }, 15 * kSecond));
+    ASSERT_TRUE(cluster.run_until([&] { return is_cluster_healthy(cluster); }, 15 * kSecond));
     for (const size_t index : {1, 2}) cluster.get_store(index).lose_power();
     ASSERT_TRUE(cluster.are_all_readable());
   }
