@@ -1,0 +1,6 @@
+# It runs inside other programs, so it has no sanitizer, and needs neither a C++ runtime nor libssl.
+add_library(callcap-keylog MODULE key_logger.cpp)
+target_compile_options(callcap-keylog PRIVATE -fno-exceptions -fno-rtti -fvisibility=hidden -fno-sanitize=all)
+target_link_options(callcap-keylog PRIVATE -nostdlib++ -fno-sanitize=all -Wl,-z,defs)
+set_target_properties(callcap-keylog PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+install(TARGETS callcap-keylog LIBRARY DESTINATION lib/callcap)
