@@ -182,6 +182,16 @@ groups:
         for: 1m
         labels: {severity: critical, kind: hep_unlisted_sender}
         annotations: {summary: "{{ $labels.instance }} ignores HEP from a host that is not in hep-sender."}
+      - alert: CallcapTlsUndecrypted
+        expr: callcap_alert{kind="tls_undecrypted"} == 1
+        for: 1m
+        labels: {severity: warning, kind: tls_undecrypted}
+        annotations: {summary: "{{ $labels.instance }} cannot decrypt some SIP over TLS."}
+      - alert: CallcapTlsKeyLogUnreadable
+        expr: callcap_alert{kind="tls_key_log_unreadable"} == 1
+        for: 1m
+        labels: {severity: critical, kind: tls_key_log_unreadable}
+        annotations: {summary: "{{ $labels.instance }} cannot read a TLS key log."}
       - alert: CallcapUnboundRtp
         expr: callcap_alert{kind="unbound_rtp"} == 1
         for: 15m

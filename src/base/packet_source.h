@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/decryption_failure.h"
 #include "base/media_filter.h"
 #include "base/observation.h"
 
@@ -41,6 +42,7 @@ struct PollResult {
   uint64_t dropped_packet_count = 0;
   // A configured interface is not captured. That is no loss if it was unused and has been removed.
   bool lacks_interface = false;
+  std::vector<DecryptionFailure> decryption_failures;
 };
 
 // The packets of one node. All times are on the node's monotonic clock. One thread uses it at a time.

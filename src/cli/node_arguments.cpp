@@ -123,6 +123,9 @@ void NodeArguments::add_capture_options() {
   add_list_option(command_, "--hep-sender", hep_senders_, "IP[/LENGTH]",
                   "Host or network outside the cluster whose HEP is read");
   add_sip_tls_port_option(command_, options_.sniffer.input.sip_tls_ports);
+  add_tls_key_log_option(command_, options_.sniffer.tls_key_logs);
+  add_list_option(command_, "--tls-key-server", tls_key_servers_, "NAME=IP:PORT",
+                  "Certificate name and address of serve-tls-keys on a mirrored machine");
   command_
       .add_option("--bpf-directory", capture.bpf_directory,
                   "Directory for the pinned rings (default: /sys/fs/bpf/callcap/NAME)")
@@ -257,6 +260,15 @@ Status NodeArguments::resolve_capture() {
     RETURN_IF_ERROR(add_context(prefix.status(), "--hep-sender"));
     options_.sniffer.input.hep_senders.push_back(*prefix);
   }
+  for (const std::string& text : tls_key_servers_) {
+    const std::pair<std::string, std::string> parts = absl::StrSplit(text, absl::MaxSplits('=', 1));
+    const std::optional<Endpoint> endpoint = parse_endpoint(parts.second);
+    if (parts.first.empty() || !endpoint)
+      return absl::InvalidArgumentError("--tls-key-server '" + text + "' must have the form NAME=IP:PORT");
+    options_.sniffer.tls_key_servers.push_back({parts.first, *endpoint});
+  }
+  if (options_.sniffer.decrypts_tls() && !options_.is_sniffer)
+    return absl::InvalidArgumentError("--tls-key-log and --tls-key-server need the sniffer role in --roles");
   if (!hep_endpoint_.empty()) {
     if (!options_.is_sniffer)
       return absl::InvalidArgumentError("--hep-listen needs the sniffer role in --roles");

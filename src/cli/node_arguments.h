@@ -37,6 +37,7 @@ class NodeArguments {
   std::string metrics_endpoint_;
   std::string hep_endpoint_;
   std::vector<std::string> hep_senders_;
+  std::vector<std::string> tls_key_servers_;
   std::string capture_method_;
   std::vector<std::string> mirrored_addresses_;
   std::vector<std::string> advertised_addresses_;

@@ -67,6 +67,7 @@ void add_node_commands(CommandLine& command_line) {
   add_command_with_node_options(command_line, "remove-hooks",
                                 "Remove a stopped node's kernel hooks and rings", remove_hooks);
   add_backup_command(command_line);
+  add_key_server_command(command_line);
 }
 
 }  // namespace callcap

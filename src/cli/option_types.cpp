@@ -82,6 +82,12 @@ void add_sip_tls_port_option(CLI::App& command, std::vector<uint16_t>& ports) {
       ->check(CLI::Range(1, UINT16_MAX).description(""));
 }
 
+CLI::Option* add_tls_key_log_option(CLI::App& command, std::vector<std::filesystem::path>& paths) {
+  return command.add_option("--tls-key-log", paths, "File in the SSLKEYLOGFILE format with the keys of SIP over TLS")
+      ->type_name("FILE")
+      ->allow_extra_args(false);
+}
+
 void add_linking_options(CLI::App& command, LinkOptions& options) {
   const CLI::Validator header_validator =
       make_pattern_validator(R"([-\w.!%*+`'~]+)", "a header name such as X-Original-Call-ID");

@@ -20,6 +20,7 @@ CLI::Option* add_list_option(CLI::App& command, const char* name, std::vector<st
 CLI::Validator make_pattern_validator(const char* pattern, const char* expected_form);
 
 void add_sip_tls_port_option(CLI::App& command, std::vector<uint16_t>& ports);
+CLI::Option* add_tls_key_log_option(CLI::App& command, std::vector<std::filesystem::path>& paths);
 // Adds --link-header, --parent-header and --call-id-suffix.
 void add_linking_options(CLI::App& command, LinkOptions& options);
 

@@ -81,6 +81,7 @@ void add_split_command(CommandLine& command_line) {
       ->transform(parse_pasted_call_id)
       ->check([](const std::string& value) { return value.empty() ? "must not be empty" : ""; });
   add_sip_tls_port_option(command, options->sip_tls_ports);
+  add_tls_key_log_option(command, options->tls_key_logs);
   add_linking_options(command, options->linking);
   // The input may follow these options.
   for (const char* name : {"--link-header", "--parent-header", "--call-id-suffix"})

@@ -28,6 +28,8 @@ constexpr AlertKind kAlertKinds[] = {
     {"duplicate_address", kWarning},
     {"hep_late", kProblem},
     {"hep_unlisted_sender", kProblem},
+    {"tls_undecrypted", kWarning},
+    {"tls_key_log_unreadable", kProblem},
     {"unbound_rtp", kWarning},
     {"packets_dropped", kWarning},
     {"packets_unaccounted", kProblem},

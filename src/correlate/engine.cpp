@@ -140,6 +140,13 @@ class Engine::Implementation : public EngineCore {
         add_capture_loss(loss);
         return true;
       }
+      case ControlType::kDecryptionFailure: {
+        DecryptionFailure failure;
+        if (!read_fields(failure) || !is_valid_time(failure.range.start) || !is_valid_time(failure.range.end))
+          return false;
+        get_tracker().add_decryption_failure(failure);
+        return true;
+      }
       case ControlType::kAdmission: {
         Admission value;
         if (!read_fields(value)) return false;
@@ -224,6 +231,11 @@ void Engine::add_peer_update(const pb::PeerUpdate& update) {
 void Engine::add_capture_loss(const CaptureLoss& loss) {
   implementation_->log_control(ControlType::kCaptureLoss, loss.scope, loss.range);
   implementation_->add_capture_loss(loss);
+}
+
+void Engine::add_decryption_failure(const DecryptionFailure& failure) {
+  implementation_->log_control(ControlType::kDecryptionFailure, failure);
+  implementation_->get_tracker().add_decryption_failure(failure);
 }
 
 void Engine::set_admission(double level, uint64_t call_limit, std::string_view reason) {

@@ -99,6 +99,7 @@ class Engine {
   void add_observations(std::span<const Observation> observations);
   void add_peer_update(const pb::PeerUpdate& update);
   void add_capture_loss(const CaptureLoss& loss);
+  void add_decryption_failure(const DecryptionFailure& failure);
   // Admits a new call if its priority (a keyed hash of its root Call-ID, in [0, 1)) is below `level` and
   // fewer than `call_limit` calls are active. Other new calls are shed with `reason`.
   void set_admission(double level, uint64_t call_limit, std::string_view reason);

@@ -11,6 +11,7 @@
 #include "signaling/call_reuse.h"
 #include "signaling/channel_handler.h"
 #include "signaling/control_session.h"
+#include "signaling/decryption_gaps.h"
 #include "signaling/dialog_tags.h"
 #include "signaling/inherited_dialogs.h"
 #include "signaling/late_copies.h"
@@ -45,6 +46,7 @@ class Tracker::Implementation : public SignalingSink {
 
   TrackerState& get_state() { return state_; }
   UndecodedTraffic& get_undecoded_traffic() { return undecoded_; }
+  DecryptionGaps& get_decryption_gaps() { return decryption_gaps_; }
   SipInput& get_input() { return input_; }
   TurnMonitor& get_turn_monitor() { return turn_; }
   SipAddressMoves& get_sip_address_moves() { return sip_moves_; }
@@ -119,6 +121,7 @@ class Tracker::Implementation : public SignalingSink {
     link_early_invites();
     turn_.report_traffic(time);
     shared_gaps_.publish_gaps(time - kSecond);
+    decryption_gaps_.publish_gaps(time - kSecond);
     undecoded_.publish_events(time);
   }
 
@@ -129,6 +132,7 @@ class Tracker::Implementation : public SignalingSink {
     turn_.report_traffic(kMaxTimestamp);
     sip_moves_.apply_due_moves(kMaxTimestamp);
     shared_gaps_.publish_gaps(kMaxTimestamp);
+    decryption_gaps_.publish_gaps(kMaxTimestamp);
     const std::vector<Leg*> legs = state_.legs.list_legs();
     for (Leg* leg : legs) decide_admission(state_, *leg);
     undecoded_.publish_events(kMaxTimestamp);
@@ -144,7 +148,7 @@ class Tracker::Implementation : public SignalingSink {
 
   void serialize(auto& archive) {
     archive(input_, relays_, gateways_, history_, shared_gaps_, channels_, undecoded_, sip_moves_, lookup_,
-            turn_, remote_invites_, late_copies_, early_invites_);
+            turn_, remote_invites_, late_copies_, early_invites_, decryption_gaps_);
   }
 
  private:
@@ -320,6 +324,7 @@ class Tracker::Implementation : public SignalingSink {
   TrackerState state_;
   SipInput input_{state_.options.node, state_.options.hash_key, state_.options.input, state_.topology, *this};
   SharedGaps shared_gaps_{state_};
+  DecryptionGaps decryption_gaps_{state_};
   RelayHandler relays_{state_, shared_gaps_};
   MgcpHandler gateways_{state_};
   ChannelHandler channels_{state_};
@@ -379,6 +384,10 @@ void Tracker::add_peer_item(const std::string& sender, std::string_view item) {
 void Tracker::add_signaling_loss(const TimeRange& range) {
   TrackerState& state = implementation_->get_state();
   state.signaling_loss_end = std::max(state.signaling_loss_end, range.end);
+}
+
+void Tracker::add_decryption_failure(const DecryptionFailure& failure) {
+  implementation_->get_decryption_gaps().add_failure(failure);
 }
 
 void Tracker::refresh_leg(const LegId& leg) {

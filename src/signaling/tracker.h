@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/decryption_failure.h"
 #include "base/status.h"
 #include "base/table_use.h"
 #include "base/topology.h"
@@ -91,6 +92,7 @@ class Tracker {
   void add_peer_item(const std::string& sender, std::string_view item);
   // Reports that the capture may have missed signaling in `range`.
   void add_signaling_loss(const TimeRange& range);
+  void add_decryption_failure(const DecryptionFailure& failure);
   // Reports that `leg` has media, so that it does not time out. Once per slice is sufficient.
   void refresh_leg(const LegId& leg);
   // False if add_media_bridge would have no effect.

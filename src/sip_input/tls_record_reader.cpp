@@ -53,6 +53,11 @@ bool TlsRecordReader::update_handshake(Flow& flow, ByteView record) {
   return false;
 }
 
+void TlsRecordReader::remove_flow(const DecodedPacket& packet) {
+  const uint64_t key = hash_values(hash_key_, packet.source, packet.destination);
+  if (flows_.find_value(key)) flows_.take_value(key);
+}
+
 std::optional<TlsRecordReader::PlainTextSizes> TlsRecordReader::add_segment(ByteView frame,
                                                                             const DecodedPacket& packet,
                                                                             Timestamp now) {

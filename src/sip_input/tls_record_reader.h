@@ -22,6 +22,9 @@ class TlsRecordReader {
   // counts once.
   std::optional<PlainTextSizes> add_segment(ByteView frame, const DecodedPacket& packet, Timestamp now);
 
+  // Forgets the direction of the connection of `packet`.
+  void remove_flow(const DecodedPacket& packet);
+
   void serialize(auto& archive) { archive(flows_); }
 
  private:

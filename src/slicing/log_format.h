@@ -30,6 +30,7 @@ enum class ControlType : uint8_t {
   kResume,
   kIsolation,
   kClockOffset,
+  kDecryptionFailure,
 };
 
 inline constexpr uint32_t kMaxTrackCount = 1 << 24;

@@ -38,7 +38,7 @@ CaptureResult LiveCapture::poll_source(const CaptureInput& input) {
   apply_input(input);
   const Timestamp batch_start = engine_.get_metadata().end_time();
   const Timestamp slice_end = get_slice_start(get_slice(batch_start) + 1);
-  const Timestamp now = input.now + monotonic_offset_;
+  const Timestamp now = input.now + monotonic_offset_ - options_.get_read_delay();
   if (drain_ && drain_->get_poll_count() == 0) drain_.reset();
   const bool is_buffered = drain_ || are_rings_filling_;
   if (is_buffered) move_packets(input.now);
@@ -155,6 +155,11 @@ void LiveCapture::finish_poll(const PollResult& poll, Timestamp until) {
     engine_.get_engine().add_capture_loss({scope, cluster_range});
     if (scope == CaptureLoss::Scope::kUnmatched && unfiltered_poll_count_ > 0)
       engine_.get_engine().add_capture_loss({CaptureLoss::Scope::kMedia, cluster_range});
+  }
+  for (DecryptionFailure failure : poll.decryption_failures) {
+    failure.range = {failure.range.start + std::min(previous_poll_offset_, monotonic_offset_),
+                     failure.range.end + monotonic_offset_};
+    engine_.get_engine().add_decryption_failure(failure);
   }
   if (unfiltered_poll_count_ > 0) --unfiltered_poll_count_;
   previous_poll_offset_ = monotonic_offset_;

@@ -35,6 +35,7 @@ RingDrain::RingDrain(PacketSource& source, const SnifferOptions& options, Mode m
     : source_(&source),
       mode_(mode),
       batch_interval_(options.batch_interval),
+      read_delay_(options.get_read_delay()),
       size_limit_(MemoryLimits(options.memory_budget).moved_packets),
       start_time_(start_time),
       monotonic_offset_(monotonic_offset),
@@ -57,7 +58,7 @@ void RingDrain::move_packets(Timestamp now) {
   release_polls();
   // A poll that reads no packet measures the fill.
   is_moving_ = is_moving_ || add_poll(time_) > kMaxRingFill;
-  const Timestamp end = now + monotonic_offset_ - (mode_ == Mode::kAlways ? 0 : kMinPacketAge);
+  const Timestamp end = now + monotonic_offset_ - read_delay_ - (mode_ == Mode::kAlways ? 0 : kMinPacketAge);
   while (is_moving_ && time_ < end && size_ < size_limit_) {
     const Timestamp until = std::min(get_poll_limit(time_, batch_interval_), end);
     const double ring_fill = add_poll(until);

@@ -56,6 +56,7 @@ class RingDrain {
   Mode mode_;
   bool is_moving_ = mode_ == Mode::kAlways;
   Duration batch_interval_;
+  Duration read_delay_;
   size_t size_limit_;
   Timestamp start_time_;
   Duration monotonic_offset_;

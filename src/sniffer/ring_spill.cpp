@@ -2,7 +2,7 @@
 
 #include "base/hash.h"
 #include "correlate/log_version.h"
-#include "fragment/byte_stream.h"
+#include "fragment/archive.h"
 
 namespace callcap {
 namespace {
@@ -23,6 +23,7 @@ Bytes encode_poll(const BufferedPoll& poll) {
     writer.write_fixed(loss.scope);
     writer.write_fixed(loss.range);
   }
+  writer.write_sized_bytes([&] { ArchiveWriter{body}(poll.result.decryption_failures); });
   for (const Observation& observation : poll.observations) {
     writer.write_fixed(observation.time);
     writer.write_sized_bytes(observation.frame);
@@ -42,6 +43,7 @@ BufferedPoll decode_poll(ByteReader& reader, const SharedBytes& content) {
   poll.result.watermark = reader.read_fixed<Timestamp>();
   for (uint64_t count = reader.read_varint(); count > 0; --count)
     poll.result.losses.push_back({reader.read_fixed<CaptureLoss::Scope>(), reader.read_fixed<TimeRange>()});
+  ArchiveReader(reader.read_sized_bytes())(poll.result.decryption_failures);
   while (!reader.get_remaining().empty()) {
     poll.observations.push_back({reader.read_fixed<Timestamp>(), reader.read_sized_bytes(),
                                  reader.read_fixed<uint32_t>(), reader.read_fixed<uint16_t>(),

@@ -4,6 +4,7 @@
 
 #include "sniffer/capture_loop.h"
 #include "sniffer/rpc_methods.h"
+#include "sniffer/tls_input.h"
 #include "sniffer/unconfirmed_log.h"
 
 namespace callcap {
@@ -19,7 +20,8 @@ class SnifferRole final : public Role {
               PublisherFactory publisher_factory)
       : context_(context),
         options_(std::move(options)),
-        source_(source),
+        tls_input_(options_.decrypts_tls() ? std::make_unique<TlsInput>(context, options_, source) : nullptr),
+        source_(tls_input_ ? tls_input_->get_source() : source),
         store_(store),
         publisher_factory_(std::move(publisher_factory)),
         inbox_(context.loop) {
@@ -48,6 +50,7 @@ class SnifferRole final : public Role {
     if (is_publishing_abandoned_log_)
       raise_alert(status, "publish_lag",
                   "the packets of an earlier capture log are not yet stored and indexed");
+    if (tls_input_) tls_input_->report_status(status);
     if (capture_) return capture_->report_status(status);
     status.set_is_ready(false);
     raise_alert(status, "node_starting", "the sniffer is replaying its capture log");
@@ -65,6 +68,7 @@ class SnifferRole final : public Role {
   Task<> run_sniffer() {
     EventLoop& loop = context_.loop;
     const Timestamp first_poll_time = loop.get_monotonic_time() + kPeerRedeliveryDelay;
+    if (tls_input_) co_await tls_input_->start_key_clients();
     co_await discard_refuted_batches(context_);
     RecoveredLog log = co_await recover_log(context_, options_, source_, crash_guard_);
     co_await start_restore_points(context_);
@@ -92,6 +96,7 @@ class SnifferRole final : public Role {
 
   NodeContext& context_;
   const SnifferOptions options_;
+  const std::unique_ptr<TlsInput> tls_input_;
   PacketSource& source_;
   StoreClient& store_;
   const PublisherFactory publisher_factory_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <functional>
 #include <optional>
 
@@ -9,6 +10,7 @@
 #include "sip_input/sip_input_options.h"
 #include "sniffer/publisher_factory.h"
 #include "store/store_client.h"
+#include "tls/key_server_address.h"
 
 namespace callcap {
 
@@ -31,6 +33,13 @@ struct SnifferOptions {
   std::function<Duration()> get_process_cpu_time;
   // Monotonic. Rings that start at or after it are new. By default, the start of the role.
   std::optional<Timestamp> process_start_time;
+  std::vector<std::filesystem::path> tls_key_logs;
+  std::vector<KeyServerAddress> tls_key_servers;
+
+  bool decrypts_tls() const { return !tls_key_logs.empty() || !tls_key_servers.empty(); }
+  // A packet stays in the rings for this long, because a server logs a key after the first record with it has
+  // arrived.
+  Duration get_read_delay() const { return decrypts_tls() ? 100 * kMillisecond : 0; }
 };
 
 // Captures from `source`, logs, stores and publishes. `source` and `store` must outlive the role.

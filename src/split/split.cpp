@@ -7,6 +7,7 @@
 #include "split/call_writer.h"
 #include "split/clock_offsets.h"
 #include "split/input_coverage.h"
+#include "split/node_decryptor.h"
 #include "split/node_reader.h"
 
 namespace callcap {
@@ -33,7 +34,8 @@ class Splitter {
     coverage_.set_input_losses(std::move(known_losses));
   }
 
-  void add_node(const std::string& name, NodeReader reader, Duration clock_offset) {
+  // `tls_keys` has the lines of all key logs.
+  void add_node(const std::string& name, NodeReader reader, Duration clock_offset, std::string_view tls_keys) {
     const EngineOptions engine_options{.node = name,
                                        .hash_key = kSplitHashKey,
                                        .linking = options_.linking,
@@ -42,7 +44,10 @@ class Splitter {
                                        .stores_withheld_packets = false,
                                        .expects_site_peers = false};
     nodes_.emplace(name, Node{std::move(reader), std::make_unique<Engine>(engine_options, layout_.topology)});
-    nodes_.at(name).engine->set_clock_offset(clock_offset);
+    Node& node = nodes_.at(name);
+    node.engine->set_clock_offset(clock_offset);
+    if (!options_.tls_key_logs.empty())
+      node.decryptor = std::make_unique<NodeDecryptor>(*node.engine, options_.sip_tls_ports, tls_keys);
     coverage_.add_node(name, clock_offset);
   }
 
@@ -56,6 +61,7 @@ class Splitter {
     const Timestamp end = time_ + kIdleDelay;
     while (report_.read_packet_count > 0 && time_ < end) RETURN_IF_ERROR(run_step(time_ + kStepDuration));
     for (auto& [name, node] : nodes_) {
+      if (node.decryptor) node.decryptor->finish_input();
       node.engine->finish_input();
       node.is_finished = true;
       RETURN_IF_ERROR(collect_output(name, node));
@@ -74,6 +80,7 @@ class Splitter {
   struct Node {
     NodeReader reader;
     std::unique_ptr<Engine> engine;
+    std::unique_ptr<NodeDecryptor> decryptor;  // Null without a key log.
     size_t interface_count = 0;  // That the engine knows.
     uint64_t truncated_packet_count = 0;
     Timestamp complete_until = 0;
@@ -101,6 +108,7 @@ class Splitter {
       node.reader.read_packets(
           end, [&](std::span<const Observation> packets) { add_packets(name, node, packets); });
       node.engine->advance_time(end);
+      if (node.decryptor) node.decryptor->advance_time(end);
       for (const auto& [address, range] : node.reader.list_address_ranges())
         coverage_.add_address_range(name, address, range);
     }
@@ -112,7 +120,11 @@ class Splitter {
     const std::vector<CaptureInterface>& interfaces = node.reader.get_interfaces();
     while (node.interface_count < interfaces.size())
       node.engine->add_interface(interfaces[node.interface_count++]);
-    node.engine->add_observations(packets);
+    if (node.decryptor) {
+      node.decryptor->add_packets(packets, interfaces);
+    } else {
+      node.engine->add_observations(packets);
+    }
     coverage_.add_packets(name, packets, interfaces);
     report_.read_packet_count += packets.size();
     node.truncated_packet_count += std::ranges::count_if(packets, &Observation::truncated_size);
@@ -197,6 +209,10 @@ class Splitter {
           "which may hide whole calls",
           name, count));
     }
+    if (node.decryptor) {
+      for (const std::string& warning : node.decryptor->list_warnings())
+        report_.warnings.push_back(fmt::format("{}: {}", name, warning));
+    }
     if (const uint64_t count = node.reader.get_retimed_packet_count(); count > 0) {
       report_.warnings.push_back(fmt::format(
           "{}: {} packets were too far out of order and got a later timestamp; reordercap avoids this", name,
@@ -236,7 +252,7 @@ class Splitter {
 
 // `losses` holds the result of an earlier pass, if any, and receives that of this one.
 StatusOr<SplitReport> run_pass(const SplitOptions& options, const InputLayout& layout,
-                               std::vector<InputLoss>& losses) {
+                               std::string_view tls_keys, std::vector<InputLoss>& losses) {
   ASSIGN_OR_RETURN(SpillFile spill_file, SpillFile::create_file(options.output_directory));
   Splitter splitter(options, layout, std::move(spill_file), losses);
   const std::vector<Duration> offsets =
@@ -244,7 +260,7 @@ StatusOr<SplitReport> run_pass(const SplitOptions& options, const InputLayout& l
   for (size_t index = 0; index < layout.nodes.size(); ++index) {
     NodeReader reader(layout.nodes[index], offsets[index]);
     if (layout.nodes.size() == 1 && !reader.has_open_file()) return reader.get_errors().front();
-    splitter.add_node(layout.nodes[index].name, std::move(reader), offsets[index]);
+    splitter.add_node(layout.nodes[index].name, std::move(reader), offsets[index], tls_keys);
   }
   StatusOr<SplitReport> report = splitter.split_input();
   losses = splitter.get_input_losses();
@@ -255,12 +271,17 @@ StatusOr<SplitReport> run_pass(const SplitOptions& options, const InputLayout& l
 
 StatusOr<SplitReport> split_capture(const SplitOptions& options) {
   ASSIGN_OR_RETURN(const InputLayout layout, read_input_layout(options.input));
+  std::string tls_keys;
+  for (const std::filesystem::path& path : options.tls_key_logs) {
+    ASSIGN_OR_RETURN(const std::string lines, read_text_file(path));
+    tls_keys += lines + '\n';
+  }
   RETURN_IF_ERROR(make_directories(options.output_directory));
   std::vector<InputLoss> losses;
-  ASSIGN_OR_RETURN(SplitReport report, run_pass(options, layout, losses));
+  ASSIGN_OR_RETURN(SplitReport report, run_pass(options, layout, tls_keys, losses));
   const bool is_pipe = layout.total_size == 0;
   if (!report.has_missing_gaps || is_pipe) return report;
-  return run_pass(options, layout, losses);
+  return run_pass(options, layout, tls_keys, losses);
 }
 
 }  // namespace callcap

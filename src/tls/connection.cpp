@@ -219,6 +219,16 @@ void Connection::advance_time(bool is_final, ConnectionContext& context) {
   }
 }
 
+Connection Connection::copy_without_streams(Timestamp now) const {
+  Connection copy(ends_);
+  copy.session_ = session_;
+  copy.client_index_ = client_index_;
+  copy.last_packet_time_ = now;
+  for (size_t index = 0; index < flows_.size(); ++index)
+    copy.flows_[index].decryptor = flows_[index].decryptor.copy_without_position();
+  return copy;
+}
+
 bool Connection::has_pending_data() const {
   return std::ranges::any_of(flows_, [](const Flow& flow) {
     return flow.reassembler.is_incomplete() || flow.plaintext_size > 0 || !flow.waiting_records.empty();

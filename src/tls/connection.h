@@ -35,6 +35,9 @@ class Connection {
   // timed out.
   void advance_time(bool is_final, ConnectionContext& context);
 
+  // Returns a connection with the same session, which continues at any later segment.
+  Connection copy_without_streams(Timestamp now) const;
+
   // If false, advance_time has no effect.
   bool has_pending_data() const;
   size_t get_buffered_size() const;

@@ -68,10 +68,13 @@ RecordDecryptor::Result RecordDecryptor::decrypt_record(const Record& record, co
   }
   if (keys.empty()) return {Outcome::kNoKey};
   if (context.may_be_handshake) return {Outcome::kNotAuthentic};
-  for (const TrafficKey& key : keys) {
-    if (try_match(resynchronize(record, key, search))) return result;
+  for (uint64_t pass_count = 0; pass_count < kMaxPassesPerRecord; ++pass_count) {
+    for (const TrafficKey& key : keys) {
+      if (try_match(resynchronize(record, key, search))) return result;
+    }
+    if (search.trial_budget <= 0) break;
+    search_pass_ = (search_pass_ + 1) % kMaxPassCount;
   }
-  if (search.trial_budget > 0) search_pass_ = (search_pass_ + 1) % kMaxPassCount;
   return {Outcome::kNotAuthentic};
 }
 

@@ -44,6 +44,12 @@ class RecordDecryptor {
   std::optional<FoundSession> find_session(const Record& record, const Session& captured, KeySearch& search);
 
   bool is_synchronized() const { return end_position_ != 0; }
+  // Returns a decryptor that expects the same or a later record, at any position.
+  RecordDecryptor copy_without_position() const {
+    RecordDecryptor copy = *this;
+    copy.end_position_ = 0;
+    return copy;
+  }
 
   // The key is derived again from the key log.
   void serialize(auto& archive) { archive(generation_, next_sequence_number_, end_position_, position_offset_); }

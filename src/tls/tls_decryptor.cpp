@@ -121,6 +121,18 @@ class TlsDecryptor::Implementation {
     context_.now = budget_time_ = 0;
   }
 
+  void restart_streams(Timestamp now) {
+    std::vector<Connection> restarted;
+    connections_.visit_values([&](const Connection& connection) {
+      if (!connection.is_closed()) restarted.push_back(connection.copy_without_streams(now));
+    });
+    clear_connections();
+    for (Connection& connection : restarted) {
+      const uint64_t key = make_key(connection.get_ends());
+      connections_.refresh_value(key, now) = std::move(connection);
+    }
+  }
+
  private:
   uint64_t make_key(const std::array<Endpoint, 2>& ends) const { return hash_values(hash_key_, ends); }
 
@@ -245,5 +257,7 @@ Bytes TlsDecryptor::save_connections(bool saves_all) { return implementation_->s
 bool TlsDecryptor::restore_connections(ByteView state) { return implementation_->restore_connections(state); }
 
 void TlsDecryptor::clear_connections() { implementation_->clear_connections(); }
+
+void TlsDecryptor::restart_streams(Timestamp now) { implementation_->restart_streams(now); }
 
 }  // namespace callcap

@@ -46,6 +46,8 @@ class TlsDecryptor {
   // malformed.
   bool restore_connections(ByteView state);
   void clear_connections();
+  // Keeps only what identifies the key of each connection, because an unknown part of its bytes is missing.
+  void restart_streams(Timestamp now);
 
  private:
   class Implementation;

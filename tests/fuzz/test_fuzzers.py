@@ -17,7 +17,8 @@ RUN_COUNT = 50_000
 # These take up to 0.1 s for one input.
 REDUCED_RUN_COUNTS = {"block_fuzzer": 1000, "dump_fuzzer": 3000, "engine_fuzzer": 200,
                       "findings_fuzzer": 3000, "g711_fuzzer": 5000, "key_masker_fuzzer": 3000,
-                      "log_batch_fuzzer": 3000, "stripe_fuzzer": 5000, "tracker_fuzzer": 2000}
+                      "log_batch_fuzzer": 3000, "stripe_fuzzer": 5000, "tracker_fuzzer": 2000,
+                      "tls_decryptor_fuzzer": 10_000}
 
 
 def read_recordings():
@@ -29,6 +30,13 @@ def encode_packet_sequence(packets):
     """Returns the format of packet_sequence.h."""
     return b"".join(struct.pack(">BH", 3, len(frame) - IP_OFFSET) + frame[IP_OFFSET:]
                     for _, _, frame in packets)
+
+
+def encode_tls_steps(payloads):
+    """Returns the format of tls_decryptor_fuzzer.cpp, with two hello messages and a record for each payload."""
+    hellos = [b"\x16\3\3\0\x29%c\0\0\x25\3\3" % kind + b"\1" * 32 + b"\0\x13\1" for kind in (1, 2)]
+    steps = [(1, hellos[0]), (0, hellos[1]), *((2, payload + b"\x17") for payload in payloads)]
+    return b"".join(struct.pack("<3BhH", options, 0x10, 1, 0, len(data)) + data for options, data in steps)
 
 
 def list_initial_inputs(name):
@@ -48,6 +56,8 @@ def list_initial_inputs(name):
         "rtpproxy_fuzzer": [b"Uc0,8 call 198.18.0.1 4000 a;1 b;1", b"D call a b", b"4000 198.18.0.1\n"],
         "sdp_fuzzer": descriptions,
         "time_expression_fuzzer": [b"2027-01-15T08:00:00.5Z", b"2027-01-15 08:00", b"yesterday", b"90m"],
+        "tls_decryptor_fuzzer": [encode_tls_steps(payloads[index:index + 4])
+                                 for index in range(0, len(payloads), 20)],
         "tls_record_fuzzer": [bytes([23] * 40 + [check_index, 0]) for check_index in range(3)],
         "tracker_fuzzer": sequences,
     }.get(name, payloads[::1 if name not in REDUCED_RUN_COUNTS else 20])

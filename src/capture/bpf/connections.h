@@ -329,8 +329,9 @@ static __always_inline int classify_connection(struct __sk_buff* skb, const stru
   if (packet->source.port == bpf_htons(kSipPort) || packet->destination.port == bpf_htons(kSipPort)) {
     return kSignalingRing;
   }
-  // The absence of a TLS record is evidence, so a drop of one must be a loss of signaling.
-  if (packet->offset < packet->end && has_sip_tls_port(packet)) return kSignalingRing;
+  // The absence of a TLS record is evidence, so a drop of one must be a loss of signaling. An empty segment
+  // shows a record that the capture lacks.
+  if (has_sip_tls_port(packet)) return kSignalingRing;
   const __u64 flow_hash = hash_endpoint(&packet->source, state->instance_id) +
                           hash_endpoint(&packet->destination, state->instance_id);
   __u32* flow_state = bpf_map_lookup_elem(&signaling_flows, &flow_hash);

@@ -377,7 +377,7 @@ TEST_F(ClassificationTest, SendsUnreadableSignalingToTheUnmatchedRing) {
   const std::string record = "\x17\3\3" + encode_be16(400) + std::string(400, '\xff');
   EXPECT_EQ(classify_frame(make_tcp_frame(41000, 5061, record)), "signaling_ring");
   EXPECT_EQ(classify_frame(make_tcp_frame(41000, 5061, record.substr(0, 30))), "signaling_ring");
-  EXPECT_EQ(classify_frame(make_tcp_frame(41000, 5061, "")), "none");
+  EXPECT_EQ(classify_frame(make_tcp_frame(41000, 5061, "")), "signaling_ring");
   EXPECT_EQ(classify_frame(make_tcp_frame(41000, 5349, record.substr(0, 80))), "unmatched_ring");
   EXPECT_EQ(classify_frame(make_tcp_frame(41000, 443, record)), "none");
   EXPECT_EQ(classify_frame(make_tcp_frame(41000, 2944, "\3" + std::string(3, 0) + "!/1 [gateway]")),

@@ -1,0 +1,53 @@
+#include "signaling/decryption_gaps.h"
+
+#include "base/range_algebra.h"
+#include "records/gap_reason.h"
+#include "signaling/leg_records.h"
+
+namespace callcap::signaling {
+
+void DecryptionGaps::add_failure(const DecryptionFailure& failure) {
+  const Hop hop = state_.resolve_hop({failure.hosts[0]}, {failure.hosts[1]}, Direction::kIngress);
+  TimeRange& range = ranges_[make_key(failure.cause, hop.source.host, hop.destination.host)];
+  range = enclose_ranges(range, failure.range);
+  if (failure.cause == Cause::kLostSegment) lost_range_ = enclose_ranges(lost_range_, failure.range);
+  first_time_ = std::min(first_time_, state_.now);
+}
+
+TimeRange DecryptionGaps::find_range(const Leg& leg, Cause cause) const {
+  TimeRange result;
+  for (const Attempt& attempt : leg.attempts) {
+    const uint64_t key = make_key(cause, attempt.source_host, attempt.destination_host);
+    const auto range = ranges_.find(key);
+    const auto published = publication_times_.find(key);
+    if (range != ranges_.end() && (published == publication_times_.end() || attempt.start >= published->second))
+      result = enclose_ranges(result, range->second);
+  }
+  // The lost bytes can be a whole attempt, of which the leg has no other sign.
+  const Timestamp setup_end = leg.answered_at != 0 ? leg.answered_at : leg.end != 0 ? leg.end : kMaxTimestamp;
+  if (cause == Cause::kLostSegment && leg.has_sip &&
+      lost_range_.overlaps({leg.start - UnreadableTraffic::kReactionTime, setup_end + kForwardingWindow}))
+    result = enclose_ranges(result, lost_range_);
+  return result;
+}
+
+void DecryptionGaps::publish_gaps(Timestamp time) {
+  if (first_time_ >= time) return;
+  for (const Leg* leg : state_.legs.list_legs()) {
+    for (size_t index = 0; index < DecryptionFailure::kCauseCount; ++index) {
+      const auto cause = static_cast<Cause>(index);
+      const TimeRange range = find_range(*leg, cause);
+      if (range.is_empty() || leg->admission == Admission::kShed) continue;
+      publish_gap(state_, *leg, range, get_gap_reason_name(GapReason::kEncrypted),
+                  kDecryptionFailureTexts[index].description);
+      // A message that was not read can announce media on any node.
+      state_.output.records.back().mutable_gap()->set_affects_all_nodes(true);
+    }
+  }
+  std::erase_if(publication_times_, [&](const auto& entry) { return entry.second + kMinute < state_.now; });
+  for (const auto& [key, range] : std::exchange(ranges_, {})) publication_times_[key] = state_.now;
+  lost_range_ = {};
+  first_time_ = kMaxTimestamp;
+}
+
+}  // namespace callcap::signaling
