@@ -13,7 +13,7 @@ struct DecryptionFailure {
     kMissingKey,
     kLateKey,
     kUnsupported,
-    kLostSegment,       // The receiver got bytes of a decrypted connection that the capture lacks.
+    kLostSegment,       // The receiver got bytes of a connection with a key that the capture lacks.
     kIncompleteRecord,  // Other bytes that are in no whole record.
   };
   static constexpr size_t kCauseCount = 5;

@@ -7,54 +7,71 @@
 
 namespace callcap {
 
-// Writes the SIP of encrypted hops so that any tool decodes it. It adds a derived packet for each message that
-// only a HEP copy shows, and gives all derived TCP packets of a connection contiguous sequence numbers.
-class DerivedPackets final : private MessageSink {
+// True for the interfaces of decrypted messages and of messages from HEP copies.
+bool is_derived_interface(const CaptureInterface& interface);
+
+// A packet that is in no stored fragment.
+class DerivedPacket {
  public:
-  // Takes the signaling of one slice, before any of its packets is merged. Only listed tracks count, so that
-  // the result depends on nothing but the manifest's revision.
-  void add_tracks(std::span<const SelectedTrack> tracks);
-  // Takes each merged packet, and passes it or its replacement to `consumer`, and then the messages that it
-  // has copies of.
-  void add_packet(const MergedPacket& packet, const PacketMerger::Consumer& consumer);
+  // It has the node and the time of `origin`. `frame` is an IP packet.
+  DerivedPacket(const MergedPacket& origin, std::string_view interface_name, Direction direction, Bytes frame);
+
+  // Refers to this object. Its interface index is that of the origin.
+  MergedPacket get_packet() const {
+    return {fragment_, track_, record_, node_index_, interface_index_, time_, offset_};
+  }
 
  private:
-  struct Message {
-    Timestamp time = 0;
-    Endpoint source;
-    Endpoint destination;
-    std::string text;
-    bool is_tcp = false;
-    Direction direction = Direction::kUnknown;
-    IpAddress hep_sender;
-  };
-  // A message that the dump shows.
-  struct Occurrence {
-    Timestamp time = 0;
-    Endpoint source;
-    Endpoint destination;
-    bool is_copy = false;
-  };
-  using Extractors = std::map<std::pair<std::string, CaptureInterface>, MessageExtractor>;
+  Fragment fragment_;
+  Track track_;
+  PacketRecord record_;
+  size_t node_index_;
+  uint32_t interface_index_;
+  Timestamp time_;
+  Duration offset_;
+};
 
-  // Returns the messages that `frame` completes, either those in HEP or the others.
-  std::vector<Message> extract_messages(const Fragment& fragment, const Track& track, const PacketRecord& record,
-                                        bool selects_copies);
-  // Returns false if the dump has the message already.
-  bool add_copy_occurrence(const Message& copy);
-  void write_message(const MergedPacket& origin, const Message& message, const CaptureInterface& interface,
-                     std::string_view comment, const PacketMerger::Consumer& consumer);
+// Gives the derived TCP packets of each connection contiguous sequence numbers, so that a tool neither misses
+// the bytes of other calls nor skips a message as a retransmission.
+class TcpRenumberer {
+ public:
+  // `packet` is on a derived interface. Returns nothing unless it is TCP.
+  std::optional<DerivedPacket> renumber_packet(const MergedPacket& packet);
+
+ private:
+  std::map<std::pair<Endpoint, Endpoint>, uint32_t> sent_sizes_;  // By source and destination.
+};
+
+// Derives a packet from each SIP message that a dump would otherwise have only inside HEP.
+class HepCopyDeriver final : private MessageSink {
+ public:
+  // Takes the tracks of a slice before any of their packets is merged.
+  void add_tracks(std::span<const SelectedTrack> tracks);
+  // Takes each merged packet.
+  std::vector<DerivedPacket> derive_packets(const MergedPacket& packet);
+
+ private:
+  // The latest appearance of a message in the dump.
+  struct Appearance {
+    std::optional<IpAddress> hep_sender;  // Unless the message is captured or decrypted.
+    Timestamp time = 0;                   // On the clock of `hep_sender`.
+  };
+
+  void extract_messages(const Fragment& fragment, const Track& track, const PacketRecord& record);
+  void add_hep_packet(const TransportMessage& message);
+  // Returns false if the dump has this transmission of `text` already.
+  bool add_copy(std::string_view text, const IpAddress& sender, Timestamp time);
 
   MessageResult handle_message(const TransportMessage& message) override;
   void handle_packet(const MessageOwner& /*owner*/, CapturedPacket /*packet*/, bool /*is_reframed*/) override {}
   void handle_other_datagram(Datagram /*datagram*/) override {}
   void handle_overflow(const Overflow& /*overflow*/) override {}
 
-  std::array<Extractors, 2> extractors_;  // The second are for copies.
-  bool selects_copies_ = false;
-  std::vector<Message> extracted_;
-  std::multimap<uint64_t, Occurrence> occurrences_;  // By the hash of the text.
-  std::map<std::pair<Endpoint, Endpoint>, uint32_t> sent_sizes_;  // By source and destination.
+  // By whether they read merged packets, node and interface.
+  std::map<std::tuple<bool, std::string, CaptureInterface>, MessageExtractor> extractors_;
+  const MergedPacket* merged_packet_ = nullptr;  // Null in add_tracks.
+  std::vector<DerivedPacket> derived_packets_;
+  absl::flat_hash_map<uint64_t, Appearance> appearances_;  // By the hash of the text.
 };
 
 }  // namespace callcap

@@ -7,6 +7,7 @@
 
 #include "base/time_units.h"
 #include "dump/capture_encoder.h"
+#include "dump/derived_packets.h"
 #include "dump/hop_finder.h"
 #include "dump/key_masker.h"
 #include "dump/media_payload.h"
@@ -15,6 +16,7 @@
 #include "dump/printable_text.h"
 #include "dump/transmission_matcher.h"
 #include "manifest/media_expiry.h"
+#include "protocol/derived_packet.h"
 #include "records/conversions.h"
 
 namespace callcap {
@@ -171,7 +173,8 @@ class DumpWriter::Implementation {
         encoder_(options.format == DumpOptions::Format::kPcap
                      ? make_pcap_encoder(output_)
                      : make_pcapng_encoder(make_section_comment(manifest, options), output_)),
-        merger_(manifest, options.signaling_only, [this](const MergedPacket& packet) { add_packet(packet); }),
+        merger_(manifest, options.signaling_only, [this](const MergedPacket& packet) { add_packet(packet); },
+                [this](std::span<const SelectedTrack> tracks) { hep_copies_.add_tracks(tracks); }),
         duplicates_(manifest) {
     for (const pb::ManifestGap& gap : manifest.gaps()) unmarked_gaps_.emplace(gap.range().start(), &gap);
   }
@@ -198,12 +201,27 @@ class DumpWriter::Implementation {
   }
 
  private:
-  void add_packet(MergedPacket packet) {
+  void add_packet(const MergedPacket& packet) {
+    filter_packet(packet, options_.deduplicate);
+    if (!packet.track.is_signaling) return;
+    for (const DerivedPacket& derived : hep_copies_.derive_packets(packet))
+      filter_packet(derived.get_packet(), /*deduplicates=*/false);
+  }
+
+  void filter_packet(MergedPacket packet, bool deduplicates) {
     if (peer_filter_ && !peer_filter_->matches_packet(packet)) return;
     if (options_.omits_payload || reduced_slices_.contains(packet.fragment.slice))
       packet.omitted_size = get_media_payload_size(packet.fragment, packet.track, packet.record);
     if (packet.node_index >= reported_offsets_.size()) reported_offsets_.resize(packet.node_index + 1);
-    if (options_.deduplicate && duplicates_.is_duplicate(packet)) return;
+    if (deduplicates && duplicates_.is_duplicate(packet)) return;
+    if (packet.track.is_signaling && is_derived_interface(packet.track.interface)) {
+      if (const std::optional<DerivedPacket> renumbered = renumberer_.renumber_packet(packet))
+        return write_packet(renumbered->get_packet());
+    }
+    write_packet(packet);
+  }
+
+  void write_packet(const MergedPacket& packet) {
     if (output_.get_view().size() >= kFlushSize) flush_output();
     encoder_->add_packet(packet, get_interface_id(packet));
     if (!unmarked_gaps_.empty()) mark_gaps_until(packet.time);
@@ -211,11 +229,14 @@ class DumpWriter::Implementation {
   }
 
   uint32_t get_interface_id(const MergedPacket& packet) {
-    if (packet.interface_index >= interface_ids_.size()) interface_ids_.resize(packet.interface_index + 1);
-    std::optional<uint32_t>& id = interface_ids_[packet.interface_index];
+    const CaptureInterface& interface = packet.track.interface;
+    const bool is_hep_copy = packet.track.is_signaling && interface.name == kHepCopyInterfaceName;
+    const size_t index = is_hep_copy ? 2 * packet.node_index + 1 : 2 * size_t{packet.interface_index};
+    if (index >= interface_ids_.size()) interface_ids_.resize(index + 1);
+    std::optional<uint32_t>& id = interface_ids_[index];
     if (!id) {
-      const CaptureInterface& interface = packet.track.interface;
-      encoder_->add_interface(options_.peer ? fmt::format("capture/{}", interface_count_)
+      const std::string mark = is_derived_interface(interface) ? '/' + interface.name : "";
+      encoder_->add_interface(options_.peer ? fmt::format("capture/{}{}", interface_count_, mark)
                                             : make_printable(packet.fragment.node + '/' + interface.name),
                               interface.link_type);
       id = interface_count_++;
@@ -254,8 +275,11 @@ class DumpWriter::Implementation {
   KeyMasker key_masker_;
   std::optional<PeerFilter> peer_filter_{options_.peer};
   DuplicateFilter duplicates_;
+  HepCopyDeriver hep_copies_;
+  TcpRenumberer renumberer_;
   std::vector<Duration> reported_offsets_;              // By node index.
-  std::vector<std::optional<uint32_t>> interface_ids_;  // By MergedPacket::interface_index.
+  // Alternately by MergedPacket::interface_index, and by node index for the messages from HEP copies.
+  std::vector<std::optional<uint32_t>> interface_ids_;
   uint32_t interface_count_ = 0;
   std::multimap<Timestamp, const pb::ManifestGap*> unmarked_gaps_;  // By start.
 };

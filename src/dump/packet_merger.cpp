@@ -6,15 +6,17 @@
 
 namespace callcap {
 
-PacketMerger::PacketMerger(const pb::Manifest& manifest, bool signaling_only, Consumer consumer)
+PacketMerger::PacketMerger(const pb::Manifest& manifest, bool signaling_only, Consumer consumer, TrackConsumer track_consumer)
     : selector_(manifest, signaling_only),
       signaling_only_(signaling_only),
       consumer_(std::move(consumer)),
+      track_consumer_(std::move(track_consumer)),
       queues_(selector_.get_nodes().size()) {}
 
 Status PacketMerger::add_slice(std::vector<Fragment> fragments) {
   if (fragments.empty()) return absl::OkStatus();
   ASSIGN_OR_RETURN(const std::vector<SelectedTrack> tracks, selector_.select_tracks(fragments));
+  if (track_consumer_) track_consumer_(tracks);
   const size_t previous_count = waiting_count_;
   for (const SelectedTrack& selected : tracks) {
     if (selected.track->is_signaling || !signaling_only_) enqueue_track(selected);

@@ -32,8 +32,12 @@ class PacketMerger {
  public:
   using Consumer = std::function<void(const MergedPacket&)>;
 
-  // `manifest` must outlive the merger.
-  PacketMerger(const pb::Manifest& manifest, bool signaling_only, Consumer consumer);
+  using TrackConsumer = std::function<void(std::span<const SelectedTrack>)>;
+
+  // `manifest` must outlive the merger. `track_consumer` gets the tracks of each slice, at least
+  // kMaxMatchDistance ahead of the merged packets.
+  PacketMerger(const pb::Manifest& manifest, bool signaling_only, Consumer consumer,
+               TrackConsumer track_consumer = {});
 
   // Takes all fragments of one slice. Slices come in increasing order.
   Status add_slice(std::vector<Fragment> fragments);
@@ -51,6 +55,7 @@ class PacketMerger {
   TrackSelector selector_;
   bool signaling_only_;
   Consumer consumer_;
+  TrackConsumer track_consumer_;
   PacketMatcher matcher_;
   std::deque<std::vector<Fragment>> slices_;  // Own what the queues point to.
   std::vector<PacketQueue> queues_;

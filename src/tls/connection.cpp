@@ -203,9 +203,10 @@ void Connection::advance_time(bool is_final, ConnectionContext& context) {
     Flow& flow = flows_[sender];
     retry_waiting_records(sender, context);
     const std::optional<RecordReassembler::Loss> loss = flow.reassembler.take_loss(context.now, is_final);
-    if (loss)
-      report_failure(loss->is_received && is_decrypted() ? Cause::kLostSegment : Cause::kIncompleteRecord, loss->range,
-                     context);
+    if (loss) {
+      const bool has_key = flow.decryptor.is_synchronized() || context.search.keys.find_secrets(session_.client_random);
+      report_failure(loss->is_received && has_key ? Cause::kLostSegment : Cause::kIncompleteRecord, loss->range, context);
+    }
     if (flow.plaintext_size > 0 && (is_final || loss || context.now >= flow.plaintext_time + kMessageTimeout)) {
       std::vector<StreamRegion> regions;
       flow.plaintext.flush_before(INT64_MAX, regions);

@@ -46,7 +46,6 @@ class Connection {
   const std::array<Endpoint, 2>& get_ends() const { return ends_; }
   Timestamp get_last_packet_time() const { return last_packet_time_; }
   const Random& get_client_random() const { return session_.client_random; }
-  bool is_decrypted() const { return flows_[0].decryptor.is_synchronized() || flows_[1].decryptor.is_synchronized(); }
 
   // The state has no key.
   void serialize(auto& archive) { archive(ends_, session_, client_index_, flows_[0], flows_[1], last_packet_time_); }
