@@ -31,12 +31,13 @@ struct DecryptionFailureText {
 };
 
 // By DecryptionFailure::Cause.
-inline constexpr std::array<DecryptionFailureText, DecryptionFailure::kCauseCount> kDecryptionFailureTexts = {{
-    {"missing_key", "no key log has a key that decrypts a TLS connection"},
-    {"late_key", "the key of a TLS connection came after its records, so messages have a later time"},
-    {"unsupported", "a TLS connection has an unsupported cipher suite or compressed WebSocket messages"},
-    {"lost_segment", "the capture lacks a segment of a TLS connection"},
-    {"incomplete_record", "a record of a TLS connection is incomplete"},
-}};
+inline constexpr std::array<DecryptionFailureText, DecryptionFailure::kCauseCount> kDecryptionFailureTexts = {
+    {
+        {"missing_key", "no key log has a key that decrypts a TLS connection"},
+        {"late_key", "the key of a TLS connection came after its records, so messages have a later time"},
+        {"unsupported", "a TLS connection has an unsupported cipher suite or compressed WebSocket messages"},
+        {"lost_segment", "the capture lacks a segment of a TLS connection"},
+        {"incomplete_record", "a record of a TLS connection is incomplete"},
+    }};
 
 }  // namespace callcap

@@ -83,7 +83,8 @@ void add_sip_tls_port_option(CLI::App& command, std::vector<uint16_t>& ports) {
 }
 
 CLI::Option* add_tls_key_log_option(CLI::App& command, std::vector<std::filesystem::path>& paths) {
-  return command.add_option("--tls-key-log", paths, "File in the SSLKEYLOGFILE format with the keys of SIP over TLS")
+  return command
+      .add_option("--tls-key-log", paths, "File in the SSLKEYLOGFILE format with the keys of SIP over TLS")
       ->type_name("FILE")
       ->allow_extra_args(false);
 }

@@ -73,16 +73,18 @@ std::vector<DerivedPacket> HepCopyDeriver::derive_packets(const MergedPacket& pa
   return std::exchange(derived_packets_, {});
 }
 
-void HepCopyDeriver::extract_messages(const Fragment& fragment, const Track& track, const PacketRecord& record) {
+void HepCopyDeriver::extract_messages(const Fragment& fragment, const Track& track,
+                                      const PacketRecord& record) {
   const Observation observation = {
       get_slice_start(fragment.slice) + record.time_offset,
-      fragment.payloads.get_view().subspan(record.payload_offset, record.payload_size), track.truncated_size, 0,
-      track.direction};
+      fragment.payloads.get_view().subspan(record.payload_offset, record.payload_size), track.truncated_size,
+      0, track.direction};
   DecodedPacket packet;
   if (decode_frame(track.interface.link_type, observation.frame, packet) != DecodeResult::kDecoded) return;
-  MessageExtractor& extractor =
-      extractors_.try_emplace({merged_packet_ != nullptr, fragment.node, track.interface}, static_cast<MessageSink&>(*this), 0)
-          .first->second;
+  MessageExtractor& extractor = extractors_
+                                    .try_emplace({merged_packet_ != nullptr, fragment.node, track.interface},
+                                                 static_cast<MessageSink&>(*this), 0)
+                                    .first->second;
   // The tracks of a slice are not in order of time.
   extractor.expire_packets(get_slice_start(fragment.slice));
   extractor.add_packet(observation, packet, track.interface.link_type, 0);

@@ -14,7 +14,8 @@ bool is_derived_interface(const CaptureInterface& interface);
 class DerivedPacket {
  public:
   // It has the node and the time of `origin`. `frame` is an IP packet.
-  DerivedPacket(const MergedPacket& origin, std::string_view interface_name, Direction direction, Bytes frame);
+  DerivedPacket(const MergedPacket& origin, std::string_view interface_name, Direction direction,
+                Bytes frame);
 
   // Refers to this object. Its interface index is that of the origin.
   MergedPacket get_packet() const {
@@ -63,7 +64,8 @@ class HepCopyDeriver final : private MessageSink {
   bool add_copy(std::string_view text, const IpAddress& sender, Timestamp time);
 
   MessageResult handle_message(const TransportMessage& message) override;
-  void handle_packet(const MessageOwner& /*owner*/, CapturedPacket /*packet*/, bool /*is_reframed*/) override {}
+  void handle_packet(const MessageOwner& /*owner*/, CapturedPacket /*packet*/,
+                     bool /*is_reframed*/) override {}
   void handle_other_datagram(Datagram /*datagram*/) override {}
   void handle_overflow(const Overflow& /*overflow*/) override {}
 

@@ -173,8 +173,9 @@ class DumpWriter::Implementation {
         encoder_(options.format == DumpOptions::Format::kPcap
                      ? make_pcap_encoder(output_)
                      : make_pcapng_encoder(make_section_comment(manifest, options), output_)),
-        merger_(manifest, options.signaling_only, [this](const MergedPacket& packet) { add_packet(packet); },
-                [this](std::span<const SelectedTrack> tracks) { hep_copies_.add_tracks(tracks); }),
+        merger_(
+            manifest, options.signaling_only, [this](const MergedPacket& packet) { add_packet(packet); },
+            [this](std::span<const SelectedTrack> tracks) { hep_copies_.add_tracks(tracks); }),
         duplicates_(manifest) {
     for (const pb::ManifestGap& gap : manifest.gaps()) unmarked_gaps_.emplace(gap.range().start(), &gap);
   }
@@ -277,7 +278,7 @@ class DumpWriter::Implementation {
   DuplicateFilter duplicates_;
   HepCopyDeriver hep_copies_;
   TcpRenumberer renumberer_;
-  std::vector<Duration> reported_offsets_;              // By node index.
+  std::vector<Duration> reported_offsets_;  // By node index.
   // Alternately by MergedPacket::interface_index, and by node index for the messages from HEP copies.
   std::vector<std::optional<uint32_t>> interface_ids_;
   uint32_t interface_count_ = 0;

@@ -6,7 +6,8 @@
 
 namespace callcap {
 
-PacketMerger::PacketMerger(const pb::Manifest& manifest, bool signaling_only, Consumer consumer, TrackConsumer track_consumer)
+PacketMerger::PacketMerger(const pb::Manifest& manifest, bool signaling_only, Consumer consumer,
+                           TrackConsumer track_consumer)
     : selector_(manifest, signaling_only),
       signaling_only_(signaling_only),
       consumer_(std::move(consumer)),

@@ -1,6 +1,6 @@
-// A preload library that appends the TLS application secrets of its host, which uses OpenSSL 1.1.1 or later, to
-// the file $CALLCAP_TLS_KEY_LOG. Each line also has the server random and the cipher suite, for a sniffer that
-// lacks the handshake. It ignores every error: a missing key is a gap, and the host's calls continue.
+// A preload library that appends the TLS application secrets of its host, which uses OpenSSL 1.1.1 or later,
+// to the file $CALLCAP_TLS_KEY_LOG. Each line also has the server random and the cipher suite, for a sniffer
+// that lacks the handshake. It ignores every error: a missing key is a gap, and the host's calls continue.
 
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -41,7 +41,8 @@ std::atomic<size_t> library_count;
 
 // A host can overwrite its environment later.
 [[gnu::constructor]] void read_environment() {
-  if (const char* path = secure_getenv("CALLCAP_TLS_KEY_LOG")) snprintf(key_log_path, sizeof key_log_path, "%s", path);
+  if (const char* path = secure_getenv("CALLCAP_TLS_KEY_LOG"))
+    snprintf(key_log_path, sizeof key_log_path, "%s", path);
 }
 
 // A write to a pipe or a device can block or raise SIGPIPE, and one at the file size limit raises SIGXFSZ.
@@ -49,7 +50,8 @@ bool is_safe_to_write(int descriptor) {
   constexpr rlim_t kConcurrentWriteMargin = 1 << 20;
   struct stat attributes = {};
   rlimit limit = {};
-  return fstat(descriptor, &attributes) == 0 && S_ISREG(attributes.st_mode) && getrlimit(RLIMIT_FSIZE, &limit) == 0 &&
+  return fstat(descriptor, &attributes) == 0 && S_ISREG(attributes.st_mode) &&
+         getrlimit(RLIMIT_FSIZE, &limit) == 0 &&
          static_cast<rlim_t>(attributes.st_size) + kConcurrentWriteMargin < limit.rlim_cur;
 }
 
@@ -57,7 +59,8 @@ bool is_safe_to_write(int descriptor) {
 void append_line(const char* line, size_t size) {
   int cancel_state = 0;
   pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &cancel_state);
-  const int descriptor = open(key_log_path, O_WRONLY | O_APPEND | O_CLOEXEC | O_NONBLOCK | O_NOFOLLOW | O_NOCTTY);
+  const int descriptor =
+      open(key_log_path, O_WRONLY | O_APPEND | O_CLOEXEC | O_NONBLOCK | O_NOFOLLOW | O_NOCTTY);
   if (descriptor >= 0) {
     if (is_safe_to_write(descriptor)) (void)!write(descriptor, line, size);
     close(descriptor);
@@ -84,7 +87,8 @@ void log_secret(const SSL* ssl, const char* standard_line) {
     random_text[index] = "0123456789abcdef"[server_random[index / 2] >> (index % 2 == 0 ? 4 : 0) & 15];
   // The first line break ends a line that a full file system has truncated.
   char line[512];
-  const int size = snprintf(line, sizeof line, "\n%s %s %04x\n", standard_line, random_text, library.get_suite_id(cipher));
+  const int size =
+      snprintf(line, sizeof line, "\n%s %s %04x\n", standard_line, random_text, library.get_suite_id(cipher));
   if (size > 0 && static_cast<size_t>(size) < sizeof line) append_line(line, size);
   explicit_bzero(line, sizeof line);
   errno = saved_errno;
@@ -104,7 +108,8 @@ void* find_original_function(const char* name, const void* caller) {
   if (void* function = dlsym(RTLD_NEXT, name)) return function;
   // A module that was loaded with RTLD_LOCAL has its libssl outside the global scope.
   void* handle = open_object(caller);
-  if (void* function = handle ? dlsym(handle, name) : nullptr; function && function != dlsym(RTLD_DEFAULT, name))
+  if (void* function = handle ? dlsym(handle, name) : nullptr;
+      function && function != dlsym(RTLD_DEFAULT, name))
     return function;
   // After a tail call, `caller` is in another object.
   const char* library_path = nullptr;

@@ -15,7 +15,8 @@ Bytes build_packet(const Endpoint& source, const Endpoint& destination, uint8_t 
                          : Bytes{0x60, 0, 0, 0, 0, 0, protocol, kHopLimit};
   for (const Endpoint* end : {&source, &destination})
     packet.insert(packet.end(), end->address.bytes.end() - (is_ipv4 ? 4 : 16), end->address.bytes.end());
-  store_be16(&packet[is_ipv4 ? 2 : 4], (is_ipv4 ? packet.size() : 0) + transport_header.size() + payload.size());
+  store_be16(&packet[is_ipv4 ? 2 : 4],
+             (is_ipv4 ? packet.size() : 0) + transport_header.size() + payload.size());
   store_be16(&transport_header[0], source.port);
   store_be16(&transport_header[2], destination.port);
   packet.insert(packet.end(), transport_header.begin(), transport_header.end());

@@ -20,7 +20,8 @@ TimeRange DecryptionGaps::find_range(const Leg& leg, Cause cause) const {
     const uint64_t key = make_key(cause, attempt.source_host, attempt.destination_host);
     const auto range = ranges_.find(key);
     const auto published = publication_times_.find(key);
-    if (range != ranges_.end() && (published == publication_times_.end() || attempt.start >= published->second))
+    if (range != ranges_.end() &&
+        (published == publication_times_.end() || attempt.start >= published->second))
       result = enclose_ranges(result, range->second);
   }
   // The lost bytes can be a whole attempt, of which the leg has no other sign.

@@ -45,7 +45,8 @@ bool SipInput::add_tls_segment(const Observation& observation, const DecodedPack
       (!has_port(kSipOverTlsPort) && std::ranges::none_of(options_.sip_tls_ports, has_port)))
     return false;
   // Decrypted messages have the addresses of their connection, also after a record without a key.
-  if (starts_with_sip_message(as_text(packet.payload)) || (observation.frame[packet.transport_offset + 13] & kTcpSyn))
+  if (starts_with_sip_message(as_text(packet.payload)) ||
+      (observation.frame[packet.transport_offset + 13] & kTcpSyn))
     tls_records_.remove_flow(packet);
   const std::optional<TlsRecordReader::PlainTextSizes> sizes =
       tls_records_.add_segment(observation.frame, packet, now_);

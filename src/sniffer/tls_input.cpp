@@ -26,7 +26,8 @@ Task<> TlsInput::start_key_clients() {
   loop.spawn_task(collect_reports());
   for (RemoteKeyLog& key_log : remote_key_logs_) loop.spawn_task(follow_key_log(key_log));
   const Timestamp deadline = loop.get_monotonic_time() + kKeyLoadTimeout;
-  while (!std::ranges::all_of(remote_key_logs_, &RemoteKeyLog::is_loaded) && loop.get_monotonic_time() < deadline)
+  while (!std::ranges::all_of(remote_key_logs_, &RemoteKeyLog::is_loaded) &&
+         loop.get_monotonic_time() < deadline)
     co_await sleep_for(loop, kKeyLoadCheckInterval);
 }
 
@@ -56,19 +57,22 @@ Task<> TlsInput::collect_reports() {
 
 void TlsInput::report_status(pb::NodeStatus& status) const {
   const TlsStatistics& statistics = report_.statistics;
-  add_metric(status, "sniffer_tls_messages_total", "SIP messages that were decrypted.", statistics.message_count);
-  add_metric(status, "sniffer_tls_failures_total", "Failures to decrypt, counted by poll, cause and pair of hosts.",
-             failure_count_);
-  add_metric(status, "sniffer_tls_connections", "TLS connections on the SIP ports.", statistics.connection_count);
-  add_metric(status, "sniffer_tls_sessions", "TLS handshakes whose keys are in memory.", statistics.session_count);
+  add_metric(status, "sniffer_tls_messages_total", "SIP messages that were decrypted.",
+             statistics.message_count);
+  add_metric(status, "sniffer_tls_failures_total",
+             "Failures to decrypt, counted by poll, cause and pair of hosts.", failure_count_);
+  add_metric(status, "sniffer_tls_connections", "TLS connections on the SIP ports.",
+             statistics.connection_count);
+  add_metric(status, "sniffer_tls_sessions", "TLS handshakes whose keys are in memory.",
+             statistics.session_count);
 
   std::vector<std::string> causes;
   for (size_t cause = 0; cause < recent_failures_.size(); ++cause) {
     if (recent_failures_[cause].get_count(context_.loop.get_monotonic_time()) == 0) continue;
     const auto& [name, description] = kDecryptionFailureTexts[cause];
     const auto& [first, second] = report_.last_failures[cause].hosts;
-    causes.push_back(fmt::format("{}: {}, last between {} and {}", name, description, format_ip_address(first),
-                                 format_ip_address(second)));
+    causes.push_back(fmt::format("{}: {}, last between {} and {}", name, description,
+                                 format_ip_address(first), format_ip_address(second)));
   }
   if (!causes.empty()) raise_alert(status, "tls_undecrypted", fmt::format("{}", fmt::join(causes, "; ")));
 

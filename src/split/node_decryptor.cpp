@@ -20,7 +20,8 @@ NodeDecryptor::NodeDecryptor(Engine& engine, std::vector<uint16_t> ports, std::s
   decryptor_.add_keys(keys);
 }
 
-void NodeDecryptor::add_packets(std::span<const Observation> packets, std::span<const CaptureInterface> interfaces) {
+void NodeDecryptor::add_packets(std::span<const Observation> packets,
+                                std::span<const CaptureInterface> interfaces) {
   while (interface_indexes_.size() < interfaces.size())
     interface_indexes_.push_back(engine_.add_interface(interfaces[interface_indexes_.size()]));
   pass_output(decryptor_.decrypt_packets(packets, interfaces));

@@ -27,7 +27,7 @@ class NodeDecryptor {
 
   Engine& engine_;
   TlsDecryptor decryptor_;
-  const uint16_t derived_interface_index_;  // In the engine.
+  const uint16_t derived_interface_index_;   // In the engine.
   std::vector<uint16_t> interface_indexes_;  // The engine's index for each of the input's.
   std::map<DecryptionFailure::Cause, DecryptionFailure> first_failures_;
 };

@@ -35,7 +35,8 @@ class Splitter {
   }
 
   // `tls_keys` has the lines of all key logs.
-  void add_node(const std::string& name, NodeReader reader, Duration clock_offset, std::string_view tls_keys) {
+  void add_node(const std::string& name, NodeReader reader, Duration clock_offset,
+                std::string_view tls_keys) {
     const EngineOptions engine_options{.node = name,
                                        .hash_key = kSplitHashKey,
                                        .linking = options_.linking,
@@ -81,7 +82,7 @@ class Splitter {
     NodeReader reader;
     std::unique_ptr<Engine> engine;
     std::unique_ptr<NodeDecryptor> decryptor;  // Null without a key log.
-    size_t interface_count = 0;  // That the engine knows.
+    size_t interface_count = 0;                // That the engine knows.
     uint64_t truncated_packet_count = 0;
     Timestamp complete_until = 0;
     bool is_finished = false;

@@ -30,7 +30,7 @@ struct SplitOptions {
   std::filesystem::path output_directory;
   std::string call_id;  // If not empty, only calls with this Call-ID or manifest id are written.
   LinkOptions linking;
-  std::vector<uint16_t> sip_tls_ports;                      // See SipInputOptions.
+  std::vector<uint16_t> sip_tls_ports;  // See SipInputOptions.
   std::vector<std::filesystem::path> tls_key_logs;
   std::function<void(const SplitReport&)> report_progress;  // Optional. Called often.
 };

@@ -27,8 +27,8 @@ constexpr size_t kMaxWaitingSize = 1 << 20;
 constexpr size_t kWaitingRecordOverhead = 96;
 
 bool starts_with_hello(ByteView handshake, HandshakeType type) {
-  return handshake.size() >= kSessionIdOffset && handshake[0] == type && handshake[1] == 0 && handshake[4] == 3 &&
-         handshake[5] <= 3;
+  return handshake.size() >= kSessionIdOffset && handshake[0] == type && handshake[1] == 0 &&
+         handshake[4] == 3 && handshake[5] <= 3;
 }
 
 bool is_tls13_suite(uint16_t suite_id) { return suite_id >> 8 == 0x13; }
@@ -59,7 +59,8 @@ void Connection::add_segment(size_t sender, Direction direction, const TcpFields
     return;
   }
   flow.is_closed = (fields.flags & kTcpFin) || (flow.is_closed && payload.empty());
-  if (fields.flags & kTcpAck) reverse_flow.reassembler.add_acknowledgement(fields.acknowledgement_number, context.now);
+  if (fields.flags & kTcpAck)
+    reverse_flow.reassembler.add_acknowledgement(fields.acknowledgement_number, context.now);
   if (!payload.empty()) flow.direction = direction;
   for (Record& record : flow.reassembler.add_segment(fields.sequence_number, payload, context.now))
     add_record(sender, std::move(record), context);
@@ -93,7 +94,8 @@ bool Connection::count_handshake_record(size_t sender, const Record& record) {
 }
 
 bool Connection::has_unsupported_suite(const KeyStore& keys) const {
-  const SessionSecrets* secrets = session_.suite_id == 0 ? keys.find_secrets(session_.client_random) : nullptr;
+  const SessionSecrets* secrets =
+      session_.suite_id == 0 ? keys.find_secrets(session_.client_random) : nullptr;
   const uint16_t suite_id = (secrets ? secrets->session : session_).suite_id;
   return suite_id != 0 && !find_cipher(suite_id);
 }
@@ -102,8 +104,10 @@ void Connection::add_record(size_t sender, Record record, ConnectionContext& con
   Flow& flow = flows_[sender];
   if (record.bytes[0] != kApplicationData) {
     // Up to TLS 1.2, a renegotiation and an alert are encrypted, and have their own content types.
-    if (!flow.decryptor.is_synchronized() || decrypt_record(sender, record, false, context) != Outcome::kDecrypted)
-      read_hello(sender, record.bytes[0] == kHandshake ? ByteView(record.bytes).subspan(kHeaderSize) : ByteView());
+    if (!flow.decryptor.is_synchronized() ||
+        decrypt_record(sender, record, false, context) != Outcome::kDecrypted)
+      read_hello(sender,
+                 record.bytes[0] == kHandshake ? ByteView(record.bytes).subspan(kHeaderSize) : ByteView());
     return;
   }
   const bool may_be_handshake = count_handshake_record(sender, record);
@@ -132,7 +136,8 @@ Outcome Connection::decrypt_record(size_t sender, const Record& record, bool may
                                    ConnectionContext& context) {
   Flow& flow = flows_[sender];
   const RecordDecryptor::Result result = flow.decryptor.decrypt_record(
-      record, session_, {sender == client_index_, may_be_handshake, flow.reassembler.has_hole()}, context.search);
+      record, session_, {sender == client_index_, may_be_handshake, flow.reassembler.has_hole()},
+      context.search);
   if (result.outcome != Outcome::kDecrypted) return result.outcome;
   flow.handshake_record_count = 0;
   if (result.content_type == kHandshake) read_hello(sender, result.content);
@@ -155,7 +160,8 @@ void Connection::retry_waiting_records(size_t sender, ConnectionContext& context
   for (; waiting != flow.waiting_records.end(); ++waiting) {
     const Outcome outcome = decrypt_record(sender, waiting->record, waiting->may_be_handshake, context);
     if (outcome == Outcome::kNoKey && context.now < waiting->time + kKeyTimeout) break;
-    if (outcome == Outcome::kDecrypted) report_failure(Cause::kLateKey, {waiting->time, context.now + 1}, context);
+    if (outcome == Outcome::kDecrypted)
+      report_failure(Cause::kLateKey, {waiting->time, context.now + 1}, context);
     flow.waiting_size -= waiting->record.bytes.size() + kWaitingRecordOverhead;
   }
   flow.waiting_records.erase(flow.waiting_records.begin(), waiting);
@@ -166,7 +172,8 @@ void Connection::emit_messages(size_t sender, int64_t position, std::vector<Stre
   Flow& flow = flows_[sender];
   for (StreamRegion& region : regions) {
     flow.plaintext_size -= std::min(flow.plaintext_size, region.end - region.begin);
-    if (region.kind == StreamRegion::Kind::kUnscanned || region.kind == StreamRegion::Kind::kIncompleteMessage)
+    if (region.kind == StreamRegion::Kind::kUnscanned ||
+        region.kind == StreamRegion::Kind::kIncompleteMessage)
       report_failure(Cause::kIncompleteRecord, {flow.plaintext_time, context.now + 1}, context);
     if (!starts_with_sip_message(region.payload)) continue;
     if (region.kind == StreamRegion::Kind::kMessage) add_content_length(region.payload);
@@ -204,10 +211,13 @@ void Connection::advance_time(bool is_final, ConnectionContext& context) {
     retry_waiting_records(sender, context);
     const std::optional<RecordReassembler::Loss> loss = flow.reassembler.take_loss(context.now, is_final);
     if (loss) {
-      const bool has_key = flow.decryptor.is_synchronized() || context.search.keys.find_secrets(session_.client_random);
-      report_failure(loss->is_received && has_key ? Cause::kLostSegment : Cause::kIncompleteRecord, loss->range, context);
+      const bool has_key =
+          flow.decryptor.is_synchronized() || context.search.keys.find_secrets(session_.client_random);
+      report_failure(loss->is_received && has_key ? Cause::kLostSegment : Cause::kIncompleteRecord,
+                     loss->range, context);
     }
-    if (flow.plaintext_size > 0 && (is_final || loss || context.now >= flow.plaintext_time + kMessageTimeout)) {
+    if (flow.plaintext_size > 0 &&
+        (is_final || loss || context.now >= flow.plaintext_time + kMessageTimeout)) {
       std::vector<StreamRegion> regions;
       flow.plaintext.flush_before(INT64_MAX, regions);
       emit_messages(sender, 0, std::move(regions), context);

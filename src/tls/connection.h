@@ -48,7 +48,9 @@ class Connection {
   const Random& get_client_random() const { return session_.client_random; }
 
   // The state has no key.
-  void serialize(auto& archive) { archive(ends_, session_, client_index_, flows_[0], flows_[1], last_packet_time_); }
+  void serialize(auto& archive) {
+    archive(ends_, session_, client_index_, flows_[0], flows_[1], last_packet_time_);
+  }
 
  private:
   // A record for which no key is known yet.
@@ -92,7 +94,8 @@ class Connection {
   void emit_messages(size_t sender, int64_t position, std::vector<StreamRegion> regions,
                      ConnectionContext& context);
   void emit_payload(size_t sender, int64_t position, ByteView payload, ConnectionContext& context);
-  void report_failure(DecryptionFailure::Cause cause, const TimeRange& range, ConnectionContext& context) const;
+  void report_failure(DecryptionFailure::Cause cause, const TimeRange& range,
+                      ConnectionContext& context) const;
 
   std::array<Endpoint, 2> ends_{};
   Session session_;

@@ -24,7 +24,9 @@ constexpr uint64_t kFileToSnapshotRatio = 4;
 constexpr Duration kMinFileDuration = 30 * kSecond;
 constexpr size_t kMaxQueuedSize = size_t{64} << 20;
 
-std::string get_path(uint64_t file_number) { return fmt::format("tls-connections.{}", file_number % kFileCount); }
+std::string get_path(uint64_t file_number) {
+  return fmt::format("tls-connections.{}", file_number % kFileCount);
+}
 
 }  // namespace
 
@@ -71,7 +73,8 @@ bool ConnectionJournal::needs_snapshot(Timestamp time) const {
          time > snapshot_time_ + kMinFileDuration;
 }
 
-void ConnectionJournal::append_state(std::string_view position, Timestamp time, bool is_snapshot, ByteView state) {
+void ConnectionJournal::append_state(std::string_view position, Timestamp time, bool is_snapshot,
+                                     ByteView state) {
   const std::lock_guard lock(mutex_);
   if (is_snapshot) {
     ++file_number_;
@@ -103,7 +106,8 @@ void ConnectionJournal::write_entries(const std::stop_token& stop_token) {
     lock.unlock();
     if (write.offset == 0)
       file = disk_.open_file(get_path(write.file_number), Disk::OpenMode::kCreateIfMissing).value_or(nullptr);
-    if (file && ((write.offset == 0 && !file->truncate_to(0).ok()) || !file->write_at(write.offset, write.entry).ok()))
+    if (file && ((write.offset == 0 && !file->truncate_to(0).ok()) ||
+                 !file->write_at(write.offset, write.entry).ok()))
       file = nullptr;
     lock.lock();
     queued_size_ -= write.entry.size();

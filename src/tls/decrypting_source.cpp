@@ -5,8 +5,8 @@
 namespace callcap {
 
 DecryptingSource::DecryptingSource(PacketSource& source, Disk& disk,
-                                   const std::vector<std::filesystem::path>& key_logs, std::vector<uint16_t> ports,
-                                   uint64_t hash_key)
+                                   const std::vector<std::filesystem::path>& key_logs,
+                                   std::vector<uint16_t> ports, uint64_t hash_key)
     : source_(source),
       interfaces_(source.get_interfaces()),
       decryptor_(std::move(ports), interfaces_.size(), hash_key),
@@ -37,7 +37,8 @@ bool DecryptingSource::seek_position(std::string_view position) {
 void DecryptingSource::restore_connections(Timestamp now) {
   const ConnectionJournal::States loaded = journal_.load_states(sought_position_);
   decryptor_.clear_connections();
-  if (!std::ranges::all_of(loaded.states, [&](ByteView state) { return decryptor_.restore_connections(state); }))
+  if (!std::ranges::all_of(loaded.states,
+                           [&](ByteView state) { return decryptor_.restore_connections(state); }))
     decryptor_.clear_connections();
   // The downtime is a loss of its own, and a reboot resets the clock.
   if (sought_position_.empty() || loaded.time > now + kMinute) decryptor_.restart_streams(now);

@@ -8,7 +8,8 @@ namespace callcap {
 Status KeyLogReader::open_current_file() {
   struct stat attributes = {};
   if (stat(path_.c_str(), &attributes) != 0) return make_system_error(errno, "cannot read " + path_.string());
-  if (!S_ISREG(attributes.st_mode)) return absl::InvalidArgumentError(path_.string() + " is not a regular file");
+  if (!S_ISREG(attributes.st_mode))
+    return absl::InvalidArgumentError(path_.string() + " is not a regular file");
   const std::pair identity(attributes.st_dev, attributes.st_ino);
   if (file_.descriptor.is_valid() && file_.identity == identity) return absl::OkStatus();
   FileDescriptor descriptor(open(path_.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
@@ -34,7 +35,8 @@ StatusOr<size_t> KeyLogReader::OpenFile::read_lines(const Consumer& consumer, si
   std::array<char, kComparedSize + kBlockSize> buffer;
   size_t total_size = 0;
   while (total_size < max_size) {
-    const ssize_t size = pread(descriptor.get(), buffer.data(), buffer.size(), offset - std::ssize(last_bytes));
+    const ssize_t size =
+        pread(descriptor.get(), buffer.data(), buffer.size(), offset - std::ssize(last_bytes));
     if (size < 0) return make_system_error(errno, "pread");
     const std::string_view content(buffer.data(), size);
     if (!content.starts_with(last_bytes)) {

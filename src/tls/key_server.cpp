@@ -58,9 +58,9 @@ Task<StatusOr<Message>> KeyServer::serve_keys(Message request) {
 }
 
 Task<StatusOr<KeyClient::Keys>> KeyClient::fetch_keys(Network& network) {
-  const StatusOr<Message> response =
-      co_await network.send_request(address_.endpoint, kReadKeysMethod,
-                                    {.body = encode_cursor(cursor_), .peer_name = address_.name}, kRequestTimeout);
+  const StatusOr<Message> response = co_await network.send_request(
+      address_.endpoint, kReadKeysMethod, {.body = encode_cursor(cursor_), .peer_name = address_.name},
+      kRequestTimeout);
   CO_RETURN_IF_ERROR(add_context(response.status(), "cannot read the keys of " + address_.name));
   const std::string& body = response->body;
   cursor_ = decode_cursor(body);

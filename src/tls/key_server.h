@@ -14,7 +14,8 @@ namespace callcap {
 class KeyServer {
  public:
   // `reader_names` are the names in the certificates of the sniffers. `loop` must outlive the object.
-  KeyServer(EventLoop& loop, std::vector<std::filesystem::path> key_logs, const std::set<std::string>& reader_names);
+  KeyServer(EventLoop& loop, std::vector<std::filesystem::path> key_logs,
+            const std::set<std::string>& reader_names);
 
   void start_serving(Network& network);
 

@@ -31,8 +31,8 @@ std::vector<TrafficKey> SessionSecrets::derive_keys(const Session& captured, boo
     if (secret.size() == (cipher == Cipher::kAes256Gcm ? kSha384Size : kSha256Size))
       keys.push_back(TrafficKey::from_traffic_secret(cipher, secret));
     if (!master_secret.empty() && server_random != Random{}) {
-      keys.push_back(
-          TrafficKey::from_master_secret(cipher, master_secret, session.client_random, server_random, is_client));
+      keys.push_back(TrafficKey::from_master_secret(cipher, master_secret, session.client_random,
+                                                    server_random, is_client));
     }
   }
   return keys;

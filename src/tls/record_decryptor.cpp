@@ -38,7 +38,8 @@ std::optional<uint64_t> find_sequence_number(const TrafficKey& key, ByteView rec
 std::vector<TrafficKey> RecordDecryptor::list_keys(const Session& session, bool is_client,
                                                    const KeyStore& keys) const {
   const SessionSecrets* secrets = keys.find_secrets(session.client_random);
-  std::vector<TrafficKey> result = secrets ? secrets->derive_keys(session, is_client) : std::vector<TrafficKey>();
+  std::vector<TrafficKey> result =
+      secrets ? secrets->derive_keys(session, is_client) : std::vector<TrafficKey>();
   for (TrafficKey& key : result) {
     while (key.is_tls13() && key.get_generation() < generation_) key = key.derive_next_key();
   }
@@ -50,7 +51,8 @@ RecordDecryptor::Result RecordDecryptor::decrypt_record(const Record& record, co
   Result result;
   const auto try_match = [&](const std::optional<Match>& match) {
     const std::optional<uint8_t> type =
-        match ? match->key.decrypt_record(record.bytes, match->sequence_number, result.content) : std::nullopt;
+        match ? match->key.decrypt_record(record.bytes, match->sequence_number, result.content)
+              : std::nullopt;
     if (!type) return false;
     result.content_type = *type;
     accept_record(record, *match, context.follows_hole, result);
@@ -81,9 +83,10 @@ RecordDecryptor::Result RecordDecryptor::decrypt_record(const Record& record, co
 std::optional<RecordDecryptor::Match> RecordDecryptor::resynchronize(const Record& record, TrafficKey key,
                                                                      KeySearch& search) const {
   const uint64_t window_size = search.trial_budget > 0 ? kWindowSize : kFreeWindowSize;
-  const uint64_t first = record.position < end_position_
-                             ? next_sequence_number_ - std::min(next_sequence_number_, window_size)
-                             : next_sequence_number_ + (std::max<uint64_t>(search_pass_, 1) - 1) * kWindowSize;
+  const uint64_t first =
+      record.position < end_position_
+          ? next_sequence_number_ - std::min(next_sequence_number_, window_size)
+          : next_sequence_number_ + (std::max<uint64_t>(search_pass_, 1) - 1) * kWindowSize;
   if (const auto number = find_sequence_number(key, record.bytes, first, window_size, search))
     return Match{key, *number};
   return match_session_key(record, std::move(key), search);
@@ -107,10 +110,12 @@ void RecordDecryptor::accept_record(const Record& record, Match match, bool foll
     position_offset_ -= overhead * static_cast<int64_t>(std::exchange(next_sequence_number_, 0));
   };
   const bool is_newest = record.position >= end_position_;
-  if (is_newest && (match.key.get_generation() != generation_ || match.sequence_number < next_sequence_number_))
+  if (is_newest &&
+      (match.key.get_generation() != generation_ || match.sequence_number < next_sequence_number_))
     start_key();
   result.outcome = Outcome::kDecrypted;
-  result.position = position_offset_ + record.position - overhead * static_cast<int64_t>(match.sequence_number);
+  result.position =
+      position_offset_ + record.position - overhead * static_cast<int64_t>(match.sequence_number);
   search_pass_ = 0;
   if (!is_newest) return;
 
@@ -133,7 +138,8 @@ std::optional<RecordDecryptor::FoundSession> RecordDecryptor::find_session(const
                                                                            KeySearch& search) {
   const std::deque<SessionSecrets>& sessions = search.keys.get_sessions();
   const uint64_t first_ordinal = search.keys.get_removed_count();
-  for (uint64_t pass_count = 0; !sessions.empty() && search.trial_budget > 0 && pass_count < kMaxPassesPerRecord;) {
+  for (uint64_t pass_count = 0;
+       !sessions.empty() && search.trial_budget > 0 && pass_count < kMaxPassesPerRecord;) {
     if (search_cursor_ <= first_ordinal) search_cursor_ = first_ordinal + sessions.size();
     const SessionSecrets& secrets = sessions[--search_cursor_ - first_ordinal];
     --search.trial_budget;

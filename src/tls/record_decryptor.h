@@ -52,7 +52,9 @@ class RecordDecryptor {
   }
 
   // The key is derived again from the key log.
-  void serialize(auto& archive) { archive(generation_, next_sequence_number_, end_position_, position_offset_); }
+  void serialize(auto& archive) {
+    archive(generation_, next_sequence_number_, end_position_, position_offset_);
+  }
 
  private:
   struct Match {

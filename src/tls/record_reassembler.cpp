@@ -1,5 +1,7 @@
 #include "tls/record_reassembler.h"
 
+#include <utility>
+
 #include "base/range_algebra.h"
 
 namespace callcap::tls {
@@ -26,7 +28,8 @@ int64_t RecordReassembler::find_position(uint32_t sequence_number, Timestamp now
   return base_ + static_cast<int32_t>(sequence_number - static_cast<uint32_t>(base_));
 }
 
-std::vector<Record> RecordReassembler::add_segment(uint32_t sequence_number, ByteView payload, Timestamp now) {
+std::vector<Record> RecordReassembler::add_segment(uint32_t sequence_number, ByteView payload,
+                                                   Timestamp now) {
   int64_t begin = find_position(sequence_number, now);
   if (std::abs(begin - base_) > kMaxWindowSize) {
     if (payload.empty()) return {};
@@ -139,7 +142,8 @@ void RecordReassembler::abandon_bytes(Timestamp now) {
   runs_.clear();
   consumed_.clear();
   // The newest record can still be arriving.
-  const bool keeps_run = last_run && last_run.key() > base_ && get_record_size(as_bytes(last_run.mapped())) != 0 &&
+  const bool keeps_run = last_run && last_run.key() > base_ &&
+                         get_record_size(as_bytes(last_run.mapped())) != 0 &&
                          last_run.key() + std::ssize(last_run.mapped()) == sent_end_;
   base_ = abandoned_end_ = keeps_run ? last_run.key() : sent_end_;
   if (keeps_run) runs_.insert(std::move(last_run));

@@ -50,7 +50,8 @@ class TlsDecryptor::Implementation {
     context_.now = std::max(context_.now, time);
     int64_t& budget = context_.search.trial_budget;
     const Duration elapsed = std::min(context_.now - std::exchange(budget_time_, context_.now), kMinute);
-    budget = std::min(std::max<int64_t>(budget, 0) + elapsed * kTrialsPerMillisecond / kMillisecond, kMaxTrialBudget);
+    budget = std::min(std::max<int64_t>(budget, 0) + elapsed * kTrialsPerMillisecond / kMillisecond,
+                      kMaxTrialBudget);
     for (const uint64_t key : std::exchange(active_keys_, {})) {
       Connection* connection = connections_.find_value(key);
       if (!connection) continue;
@@ -62,7 +63,8 @@ class TlsDecryptor::Implementation {
         active_keys_.insert(key);
       }
     }
-    while (connections_.has_expired_value(context_.now)) remove_connection(connections_.get_oldest_entry().first);
+    while (connections_.has_expired_value(context_.now))
+      remove_connection(connections_.get_oldest_entry().first);
     append_derived_packets();
     return output_;
   }
@@ -143,8 +145,8 @@ class TlsDecryptor::Implementation {
 
   void append_derived_packets() {
     for (CapturedPacket& packet : context_.packets) {
-      output_.push_back({packet.time, frames_.emplace_back(std::move(packet.frame)), 0, derived_interface_index_,
-                         packet.direction});
+      output_.push_back({packet.time, frames_.emplace_back(std::move(packet.frame)), 0,
+                         derived_interface_index_, packet.direction});
     }
     context_.packets.clear();
   }
@@ -192,7 +194,8 @@ class TlsDecryptor::Implementation {
 
   static bool starts_other_session(const Connection& connection, ByteView payload) {
     const std::optional<tls::Random> random = tls::find_client_random(payload);
-    return random && connection.get_client_random() != tls::Random{} && *random != connection.get_client_random();
+    return random && connection.get_client_random() != tls::Random{} &&
+           *random != connection.get_client_random();
   }
 
   void update_connection(uint64_t key, const Connection& connection, const auto& update) {
@@ -231,7 +234,8 @@ class TlsDecryptor::Implementation {
 };
 
 TlsDecryptor::TlsDecryptor(std::vector<uint16_t> ports, uint16_t derived_interface_index, uint64_t hash_key)
-    : implementation_(std::make_unique<Implementation>(std::move(ports), derived_interface_index, hash_key)) {}
+    : implementation_(std::make_unique<Implementation>(std::move(ports), derived_interface_index, hash_key)) {
+}
 
 TlsDecryptor::~TlsDecryptor() = default;
 
@@ -246,7 +250,9 @@ std::span<Observation> TlsDecryptor::advance_time(Timestamp time) {
   return implementation_->advance_time(time, /*is_final=*/false);
 }
 
-std::span<Observation> TlsDecryptor::finish_input() { return implementation_->advance_time(0, /*is_final=*/true); }
+std::span<Observation> TlsDecryptor::finish_input() {
+  return implementation_->advance_time(0, /*is_final=*/true);
+}
 
 std::vector<DecryptionFailure> TlsDecryptor::take_failures() { return implementation_->take_failures(); }
 

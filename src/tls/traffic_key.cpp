@@ -39,11 +39,12 @@ void derive_bytes(EVP_KDF* function, Cipher cipher, std::vector<OSSL_PARAM> para
 void expand_label(Cipher cipher, const Secret& secret, std::string_view label, MutableByteView output) {
   static EVP_KDF* const function = EVP_KDF_fetch(nullptr, OSSL_KDF_NAME_TLS1_3_KDF, nullptr);
   int mode = EVP_KDF_HKDF_MODE_EXPAND_ONLY;
-  derive_bytes(function, cipher,
-               {OSSL_PARAM_construct_int(OSSL_KDF_PARAM_MODE, &mode), make_parameter(OSSL_KDF_PARAM_KEY, secret),
-                make_parameter(OSSL_KDF_PARAM_PREFIX, as_bytes("tls13 ")),
-                make_parameter(OSSL_KDF_PARAM_LABEL, as_bytes(label))},
-               output);
+  derive_bytes(
+      function, cipher,
+      {OSSL_PARAM_construct_int(OSSL_KDF_PARAM_MODE, &mode), make_parameter(OSSL_KDF_PARAM_KEY, secret),
+       make_parameter(OSSL_KDF_PARAM_PREFIX, as_bytes("tls13 ")),
+       make_parameter(OSSL_KDF_PARAM_LABEL, as_bytes(label))},
+      output);
 }
 
 // Returns this thread's context for the algorithm with `index`. A context for each connection would take more
@@ -51,7 +52,8 @@ void expand_label(Cipher cipher, const Secret& secret, std::string_view label, M
 EVP_CIPHER_CTX* get_context(size_t index) {
   constexpr std::array kNames = {"AES-128-GCM", "AES-256-GCM", "ChaCha20-Poly1305", "AES-128-ECB",
                                  "AES-256-ECB"};
-  using Context = std::unique_ptr<EVP_CIPHER_CTX, decltype([](auto* context) { EVP_CIPHER_CTX_free(context); })>;
+  using Context =
+      std::unique_ptr<EVP_CIPHER_CTX, decltype([](auto* context) { EVP_CIPHER_CTX_free(context); })>;
   thread_local std::array<Context, kNames.size()> contexts;
   Context& context = contexts[index];
   if (!context) {
@@ -68,9 +70,10 @@ EVP_CIPHER_CTX* run_cipher(Cipher cipher, const uint8_t* key, const uint8_t* non
   EVP_CIPHER_CTX* context = get_context(static_cast<size_t>(cipher));
   output.resize(input.size());
   int size = 0;
-  CALLCAP_CHECK(EVP_CipherInit_ex2(context, nullptr, key, nonce, encrypts, nullptr) &&
-                EVP_CipherUpdate(context, nullptr, &size, additional_data.data(), additional_data.size()) &&
-                (input.empty() || EVP_CipherUpdate(context, output.data(), &size, input.data(), input.size())));
+  CALLCAP_CHECK(
+      EVP_CipherInit_ex2(context, nullptr, key, nonce, encrypts, nullptr) &&
+      EVP_CipherUpdate(context, nullptr, &size, additional_data.data(), additional_data.size()) &&
+      (input.empty() || EVP_CipherUpdate(context, output.data(), &size, input.data(), input.size())));
   return context;
 }
 
@@ -127,11 +130,13 @@ TrafficKey TrafficKey::from_master_secret(Cipher cipher, const Secret& secret, c
   key.cipher_ = cipher;
   const size_t key_size = get_key_size(cipher);
   const size_t vector_size = key.has_explicit_nonce() ? kSaltSize : key.initialization_vector_.size();
-  const std::string seed = std::string("key expansion").append(as_text(server_random)).append(as_text(client_random));
+  const std::string seed =
+      std::string("key expansion").append(as_text(server_random)).append(as_text(client_random));
   Bytes block(2 * (key_size + vector_size));
-  derive_bytes(function, cipher,
-               {make_parameter(OSSL_KDF_PARAM_SECRET, secret), make_parameter(OSSL_KDF_PARAM_SEED, as_bytes(seed))},
-               block);
+  derive_bytes(
+      function, cipher,
+      {make_parameter(OSSL_KDF_PARAM_SECRET, secret), make_parameter(OSSL_KDF_PARAM_SEED, as_bytes(seed))},
+      block);
   std::copy_n(&block[is_client ? 0 : key_size], key_size, key.key_.begin());
   std::copy_n(&block[2 * key_size + (is_client ? 0 : vector_size)], vector_size,
               key.initialization_vector_.begin());
@@ -156,7 +161,8 @@ TrafficKey::RecordParts TrafficKey::split_record(ByteView record, uint64_t seque
                     .ciphertext = record.first(record.size() - kTagSize).subspan(kHeaderSize),
                     .tag = load_unaligned<Block>(&record[record.size() - kTagSize])};
   const ByteView variable_part = has_explicit_nonce() ? parts.ciphertext : number;
-  for (size_t index = 0; index < number.size(); ++index) parts.nonce[kSaltSize + index] ^= variable_part[index];
+  for (size_t index = 0; index < number.size(); ++index)
+    parts.nonce[kSaltSize + index] ^= variable_part[index];
   if (has_explicit_nonce()) parts.ciphertext = parts.ciphertext.subspan(kExplicitNonceSize);
   parts.additional_data.assign(record.begin(), record.begin() + kHeaderSize);
   if (!is_tls13()) {
@@ -189,8 +195,8 @@ std::optional<uint8_t> TrafficKey::decrypt_record(ByteView record, uint64_t sequ
 
 TrafficKey::Block TrafficKey::compute_tag(const RecordParts& parts, ByteView plaintext) const {
   Bytes ciphertext;
-  EVP_CIPHER_CTX* context = run_cipher(cipher_, key_.data(), parts.nonce.data(), parts.additional_data, plaintext,
-                                       ciphertext, /*encrypts=*/true);
+  EVP_CIPHER_CTX* context = run_cipher(cipher_, key_.data(), parts.nonce.data(), parts.additional_data,
+                                       plaintext, ciphertext, /*encrypts=*/true);
   Block tag;
   int size = 0;
   CALLCAP_CHECK(EVP_EncryptFinal_ex(context, tag.data(), &size) == 1 &&

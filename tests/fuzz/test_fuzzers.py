@@ -33,7 +33,7 @@ def encode_packet_sequence(packets):
 
 
 def encode_tls_steps(payloads):
-    """Returns the format of tls_decryptor_fuzzer.cpp, with two hello messages and a record for each payload."""
+    """Returns the format of tls_decryptor_fuzzer.cpp, with two hellos and a record for each payload."""
     hellos = [b"\x16\3\3\0\x29%c\0\0\x25\3\3" % kind + b"\1" * 32 + b"\0\x13\1" for kind in (1, 2)]
     steps = [(1, hellos[0]), (0, hellos[1]), *((2, payload + b"\x17") for payload in payloads)]
     return b"".join(struct.pack("<3BhH", options, 0x10, 1, 0, len(data)) + data for options, data in steps)

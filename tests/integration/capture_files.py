@@ -34,7 +34,8 @@ def encode_pcap(packets):
 
 def read_pcapng(path):
     """Omits the packets that repeat the content of a HEP packet, as the manifest's packet_count does."""
-    return (packet for packet in read_all_pcapng_packets(path) if not packet.interface.endswith("/derived-hep"))
+    return (packet for packet in read_all_pcapng_packets(path)
+            if not packet.interface.endswith("/derived-hep"))
 
 
 def read_all_pcapng_packets(path):

@@ -34,17 +34,20 @@ def run_host(directory, key_log, size_limit=-1):
     """Returns the names of the cipher suites."""
     environment = {"LD_PRELOAD": str(KEY_LOGGER), "CALLCAP_TLS_KEY_LOG": str(key_log),
                    "PYTHONPATH": f"{Path(__file__).parent}:{REPOSITORY_ROOT}"}
-    result = run_command(sys.executable, "-B", "-c", HOST_PROGRAM, directory, size_limit, environment=environment)
+    result = run_command(sys.executable, "-B", "-c", HOST_PROGRAM, directory, size_limit,
+                         environment=environment)
     assert result.stderr == ""
     return result.stdout.split()
 
 
 def test_logs_the_application_secrets_with_their_suites(tmp_path):
     (tmp_path / "keys").touch()
-    assert run_host(tmp_path, tmp_path / "keys") == ["ECDHE-ECDSA-AES256-GCM-SHA384", "TLS_AES_256_GCM_SHA384"]
+    suites = run_host(tmp_path, tmp_path / "keys")
+    assert suites == ["ECDHE-ECDSA-AES256-GCM-SHA384", "TLS_AES_256_GCM_SHA384"]
     lines = [line.split() for line in (tmp_path / "keys").read_text().splitlines() if line]
     assert [(label, len(server_random), suite) for label, _, _, server_random, suite in lines] == [
-        ("CLIENT_RANDOM", 64, "c02c"), ("SERVER_TRAFFIC_SECRET_0", 64, "1302"), ("CLIENT_TRAFFIC_SECRET_0", 64, "1302")]
+        ("CLIENT_RANDOM", 64, "c02c"), ("SERVER_TRAFFIC_SECRET_0", 64, "1302"),
+        ("CLIENT_TRAFFIC_SECRET_0", 64, "1302")]
     assert {" ".join(line[:3]) for line in lines} < set((tmp_path / "expected").read_text().splitlines())
 
 

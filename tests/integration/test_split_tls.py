@@ -42,12 +42,14 @@ def make_capture(directory, port=5061):
 
 
 def assert_tshark_decodes_call(capture, call, path):
-    assert count_decoded_packets(path, "sip && tcp && !tcp.analysis.flags") == len(capture.list_messages(call))
+    message_count = len(capture.list_messages(call))
+    assert count_decoded_packets(path, "sip && tcp && !tcp.analysis.flags") == message_count
     assert count_decoded_packets(path, "rtp") == RTP_PACKET_COUNT
 
 
 @pytest.mark.parametrize("version, port, uses_websocket", [
-    (ssl.TLSVersion.TLSv1_2, 5061, False), (ssl.TLSVersion.TLSv1_3, 5061, False), (ssl.TLSVersion.TLSv1_3, 443, True)])
+    (ssl.TLSVersion.TLSv1_2, 5061, False), (ssl.TLSVersion.TLSv1_3, 5061, False),
+    (ssl.TLSVersion.TLSv1_3, 443, True)])
 def test_dump_has_the_decrypted_messages_of_its_call(tmp_path, version, port, uses_websocket):
     capture = make_capture(tmp_path, port)
     capture.encrypt_messages(version, uses_websocket=uses_websocket)

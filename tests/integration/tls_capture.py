@@ -39,11 +39,13 @@ def create_contexts(certificate, version=ssl.TLSVersion.TLSv1_3):
 def decode_derived_packet(frame):
     """Returns the source, the destination and the payload of IPv4 with TCP or UDP."""
     hosts = socket.inet_ntoa(frame[12:16]), socket.inet_ntoa(frame[16:20])
-    return *zip(hosts, struct.unpack_from("!2H", frame, 20)), frame[40 if frame[9] == socket.IPPROTO_TCP else 28:]
+    header_size = 40 if frame[9] == socket.IPPROTO_TCP else 28
+    return *zip(hosts, struct.unpack_from("!2H", frame, 20)), frame[header_size:]
 
 
 def is_in_gap(manifest, time_us):
-    return any(parse_time_us(gap["start"]) <= time_us <= parse_time_us(gap["end"]) for gap in manifest["gaps"])
+    return any(parse_time_us(gap["start"]) <= time_us <= parse_time_us(gap["end"])
+               for gap in manifest["gaps"])
 
 
 def encode_websocket_frame(payload, is_masked):
@@ -69,7 +71,8 @@ class Connection:
         source, destination = self.ends[side], self.ends[1 - side]
         header = struct.pack("!HHIIBBHI", source[1], destination[1], self.positions[side],
                              self.positions[1 - side], 0x50, 0x18, 65535, 0)
-        self.frames.append((time, encode_ip(source[0], destination[0], socket.IPPROTO_TCP, header + payload), ""))
+        packet = encode_ip(source[0], destination[0], socket.IPPROTO_TCP, header + payload)
+        self.frames.append((time, packet, ""))
         self.positions[side] += len(payload)
 
     def send_records(self, side, time, is_lost=False):
@@ -100,7 +103,8 @@ class TlsCapture(LabelledCapture):
         ends = [(host, self.port if host == SERVER else 40000) for host, _ in (source, destination)]
         self.messages.append(Message(time, *ends, data.replace(b"SIP/2.0/UDP", b"SIP/2.0/TLS"), call))
 
-    def encrypt_messages(self, version=ssl.TLSVersion.TLSv1_3, is_lost=lambda message: False, uses_websocket=False):
+    def encrypt_messages(self, version=ssl.TLSVersion.TLSv1_3, is_lost=lambda message: False,
+                         uses_websocket=False):
         contexts = create_contexts(create_certificate(self.directory), version)
         contexts[1].keylog_filename = self.key_log
         connections = {}
@@ -124,7 +128,8 @@ class TlsCapture(LabelledCapture):
     def split_calls(self, *options):
         """Returns the manifest and the dump's path by call, and the warnings."""
         # Frames with equal times keep their order.
-        self.frames[SERVER][:] = [(time + index / 1e12, *rest) for index, (time, *rest) in enumerate(self.frames[SERVER])]
+        self.frames[SERVER][:] = [(time + index / 1e12, *rest)
+                                  for index, (time, *rest) in enumerate(self.frames[SERVER])]
         self.write_case(self.directory, allow_gaps=False)
         output_directory = self.directory / "calls"
         result = run_command(CALLCAP, "split", self.directory / "input", "-o", output_directory, *options)

@@ -14,8 +14,10 @@ namespace {
 constexpr std::string_view kKeyLog =
     "SERVER_TRAFFIC_SECRET_0 0101010101010101010101010101010101010101010101010101010101010101 "
     "a11af9f05531f856ad47116b45a950328204b4f44bfb6b3a4b4f1f3fcb631643\n";
-constexpr uint8_t kKey[] = {0x9f, 0x02, 0x28, 0x3b, 0x6c, 0x9c, 0x07, 0xef, 0xc2, 0x6b, 0xb9, 0xf2, 0xac, 0x92, 0xe3, 0x56};
-constexpr std::array<uint8_t, 12> kVector = {0xcf, 0x78, 0x2b, 0x88, 0xdd, 0x83, 0x54, 0x9a, 0xad, 0xf1, 0xe9, 0x84};
+constexpr uint8_t kKey[] = {0x9f, 0x02, 0x28, 0x3b, 0x6c, 0x9c, 0x07, 0xef,
+                            0xc2, 0x6b, 0xb9, 0xf2, 0xac, 0x92, 0xe3, 0x56};
+constexpr std::array<uint8_t, 12> kVector = {0xcf, 0x78, 0x2b, 0x88, 0xdd, 0x83,
+                                             0x54, 0x9a, 0xad, 0xf1, 0xe9, 0x84};
 
 // The last byte of `plaintext` is the content type.
 Bytes encrypt_record(ByteView plaintext, uint8_t sequence_number) {
@@ -39,7 +41,14 @@ Bytes encrypt_record(ByteView plaintext, uint8_t sequence_number) {
 
 // The input is a sequence of steps: options, TCP flags, a delay, a change of the position, and sized bytes.
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  enum Option : uint8_t { kReverses = 1, kEncrypts = 2, kSkipsNumber = 4, kRestores = 8, kAddsKeys = 16, kJumps = 32 };
+  enum Option : uint8_t {
+    kReverses = 1,
+    kEncrypts = 2,
+    kSkipsNumber = 4,
+    kRestores = 8,
+    kAddsKeys = 16,
+    kJumps = 32
+  };
   const std::array<Endpoint, 2> ends = {{{{}, 5061}, {{}, 40000}}};
   const CaptureInterface interface = {"eth0", kLinkTypeRawIp};
   TlsDecryptor decryptor({}, 1, 1);
@@ -61,13 +70,16 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     const ByteView bytes = reader.read_bytes(std::min<size_t>(reader.read_fixed<uint16_t>() % 20000, size));
     if (options & kAddsKeys) decryptor.add_keys(as_text(bytes));
     if (options & kSkipsNumber) sequence_number += delay;
-    const Bytes payload = options & kEncrypts ? encrypt_record(bytes, sequence_number++) : Bytes(bytes.begin(), bytes.end());
-    const Bytes frame = build_tcp_packet(ends[side], ends[1 - side], {positions[side], positions[1 - side], flags}, payload);
+    const Bytes payload =
+        options & kEncrypts ? encrypt_record(bytes, sequence_number++) : Bytes(bytes.begin(), bytes.end());
+    const Bytes frame =
+        build_tcp_packet(ends[side], ends[1 - side], {positions[side], positions[1 - side], flags}, payload);
     positions[side] += payload.size();
     check_packets(decryptor.advance_time(time += delay * delay * kMillisecond));
     const Observation observation = {time, frame};
     check_packets(decryptor.decrypt_packets({&observation, 1}, {&interface, 1}));
-    if (options & kRestores) CALLCAP_CHECK(decryptor.restore_connections(decryptor.save_connections(delay % 2)));
+    if (options & kRestores)
+      CALLCAP_CHECK(decryptor.restore_connections(decryptor.save_connections(delay % 2)));
   }
   check_packets(decryptor.finish_input());
   for (const DecryptionFailure& failure : decryptor.take_failures()) CALLCAP_CHECK(!failure.range.is_empty());

@@ -35,14 +35,17 @@ def make_topology():
         for name, (_, networks, offset_ms) in SNIFFERS.items()]})
 
 
-def start_kamailio(host, config_name, **definitions):
+def start_kamailio(host, config_name, environment=(), **definitions):
+    """`environment` has assignments of variables."""
     for name in "common.cfg", config_name:
         shutil.copy(Path(__file__).parent / name, host.directory)
     host.run_command("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=proxy",
                      "-keyout", host.directory / "key.pem", "-out", host.directory / "certificate.pem")
-    host.start_command("kamailio", "kamailio", "-DD", "-E", "-f", host.directory / config_name, "-w", ".",
-                       "-Y", ".", *(f"-A{name}={value}" for name, value in definitions.items()))
+    process = host.start_command(
+        "kamailio", "env", *environment, "kamailio", "-DD", "-E", "-f", host.directory / config_name,
+        "-w", ".", "-Y", ".", *(f"-A{name}={value}" for name, value in definitions.items()))
     host.wait_for_port(5061)
+    return process
 
 
 class Fabric:

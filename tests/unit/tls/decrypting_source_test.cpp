@@ -62,8 +62,9 @@ class DecryptingSourceTest : public testing::Test {
 
   // Reads up to the second segment of the message with `index`, and returns the position.
   std::string poll_into_message(int index) {
-    PollResult result = source_->poll_packets(kDay + (index + 1) * kSecond + 2 * kMillisecond,
-                                              [&](std::span<Observation> packets) { messages_.add_packets(packets); });
+    PollResult result =
+        source_->poll_packets(kDay + (index + 1) * kSecond + 2 * kMillisecond,
+                              [&](std::span<Observation> packets) { messages_.add_packets(packets); });
     std::ranges::copy(result.decryption_failures, std::back_inserter(failures_));
     return result.position;
   }
@@ -101,7 +102,8 @@ TEST_F(DecryptingSourceTest, PositionBeyondTheJournalGivesAFailure) {
 
 TEST_F(DecryptingSourceTest, NewRingsKeepTheSessions) {
   poll_into_message(1);
-  restart_source(SegmentSource(session_.segments).poll_packets(kDay + 4 * kSecond, [](auto) {}).position + "lost");
+  restart_source(SegmentSource(session_.segments).poll_packets(kDay + 4 * kSecond, [](auto) {}).position +
+                 "lost");
   expect_messages_from(3, 0);
 }
 

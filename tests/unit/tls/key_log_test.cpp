@@ -11,7 +11,8 @@ namespace callcap {
 namespace {
 
 std::string make_line(char random_digit, size_t secret_size = 96, const char* label = "CLIENT_RANDOM") {
-  return std::string(label) + ' ' + std::string(64, random_digit) + ' ' + std::string(secret_size, 'a') + '\n';
+  return std::string(label) + ' ' + std::string(64, random_digit) + ' ' + std::string(secret_size, 'a') +
+         '\n';
 }
 
 TEST(KeyStoreTest, IgnoresMalformedLinesAndOtherSecrets) {

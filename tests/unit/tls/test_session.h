@@ -30,8 +30,9 @@ inline constexpr size_t kClient = 0;
 inline constexpr size_t kServer = 1;
 
 inline std::string make_message(int number, size_t body_size = 100) {
-  return fmt::format("MESSAGE sip:b@example.com SIP/2.0\r\nCall-ID: {}\r\nCSeq: 1 MESSAGE\r\nContent-Length: {}\r\n\r\n{}",
-                     number, body_size, std::string(body_size, 'a' + number % 26));
+  return fmt::format(
+      "MESSAGE sip:b@example.com SIP/2.0\r\nCall-ID: {}\r\nCSeq: 1 MESSAGE\r\nContent-Length: {}\r\n\r\n{}",
+      number, body_size, std::string(body_size, 'a' + number % 26));
 }
 
 // A client and a server of OpenSSL, and the TCP segments between them.
@@ -50,7 +51,8 @@ class TestSession {
       SSL_CTX_set_min_proto_version(context, suite.version);
       SSL_CTX_set_max_proto_version(context, suite.version);
       SSL_CTX_set_options(context, SSL_OP_ALLOW_CLIENT_RENEGOTIATION);
-      CALLCAP_CHECK((suite.version == TLS1_3_VERSION ? SSL_CTX_set_ciphersuites : SSL_CTX_set_cipher_list)(context, suite.name));
+      CALLCAP_CHECK((suite.version == TLS1_3_VERSION ? SSL_CTX_set_ciphersuites : SSL_CTX_set_cipher_list)(
+          context, suite.name));
     }
     add_certificate(contexts_[kServer].get());
     SSL_CTX_set_keylog_callback(contexts_[kServer].get(), [](const SSL* ssl, const char* line) {
@@ -67,7 +69,8 @@ class TestSession {
 
   // Opens a connection, which resumes the session of the previous one, and has its ports.
   void connect() {
-    const OpenSslPointer<SSL_SESSION, SSL_SESSION_free> previous(sides_[kClient] ? SSL_get1_session(get_ssl(kClient)) : nullptr);
+    const OpenSslPointer<SSL_SESSION, SSL_SESSION_free> previous(
+        sides_[kClient] ? SSL_get1_session(get_ssl(kClient)) : nullptr);
     for (const size_t side : {kClient, kServer}) {
       if (sides_[side]) SSL_set_shutdown(get_ssl(side), SSL_SENT_SHUTDOWN | SSL_RECEIVED_SHUTDOWN);
       sides_[side].reset(SSL_new(contexts_[side].get()));
@@ -101,8 +104,11 @@ class TestSession {
 
   void add_segment(size_t side, Bytes payload, uint8_t flags = kTcpAck) {
     const size_t size = payload.size() + (flags & kTcpFin);
-    segments.push_back({time += kMillisecond, ends_[side], ends_[1 - side],
-                        {positions_[side], positions_[1 - side], flags}, std::move(payload)});
+    segments.push_back({time += kMillisecond,
+                        ends_[side],
+                        ends_[1 - side],
+                        {positions_[side], positions_[1 - side], flags},
+                        std::move(payload)});
     positions_[side] += size;
   }
 
@@ -126,7 +132,8 @@ class TestSession {
     X509_gmtime_adj(X509_getm_notAfter(certificate.get()), 60);
     X509_set_pubkey(certificate.get(), key.get());
     CALLCAP_CHECK(X509_sign(certificate.get(), key.get(), EVP_sha256()) &&
-                  SSL_CTX_use_certificate(context, certificate.get()) && SSL_CTX_use_PrivateKey(context, key.get()));
+                  SSL_CTX_use_certificate(context, certificate.get()) &&
+                  SSL_CTX_use_PrivateKey(context, key.get()));
   }
 
   bool send_records(size_t side) {

@@ -167,7 +167,8 @@ TEST_P(SuiteTest, ReorderedAndRepeatedSegmentsLoseNothing) {
   const std::vector<Segment> copies(data.begin(), data.end());
   std::ranges::shuffle(data, std::mt19937(1));
   session_.segments.insert(session_.segments.end(), copies.begin(), copies.end());
-  for (size_t index = start; index < session_.segments.size(); ++index) session_.segments[index].time = session_.time;
+  for (size_t index = start; index < session_.segments.size(); ++index)
+    session_.segments[index].time = session_.time;
   decrypt_session();
   EXPECT_THAT(messages_.texts, testing::UnorderedElementsAreArray(sent_));
   EXPECT_THAT(list_causes(), IsEmpty());
@@ -197,8 +198,9 @@ TEST_P(SuiteTest, EveryMessageIsDecryptedOrInAFailureAfterRandomLosses) {
     session_.time += random() % 2 * random() % kSecond;
     session_.send_text(random() % 2, sent_.back());
     times.push_back(session_.time - kMillisecond);
-    const auto lost = std::remove_if(session_.segments.begin() + start, session_.segments.end(),
-                                     [&](const Segment& segment) { return !segment.payload.empty() && random() % 20 == 0; });
+    const auto lost = std::remove_if(
+        session_.segments.begin() + start, session_.segments.end(),
+        [&](const Segment& segment) { return !segment.payload.empty() && random() % 20 == 0; });
     is_intact.push_back(lost == session_.segments.end());
     session_.segments.erase(lost, session_.segments.end());
   }
