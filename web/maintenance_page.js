@@ -34,9 +34,28 @@ function createMaintenanceCard(nodes, isAdmin) {
     output, windows);
 }
 
+function createJoinCard() {
+  const name = createHtml('input', {name: 'name', autocomplete: 'off', spellcheck: 'false'});
+  const roles = createHtml('input', {name: 'roles', value: 'sniffer', title: 'Any of sniffer, store, index and api'});
+  const output = createHtml('div', {class: 'action-output'});
+  const createToken = async () => {
+    const query = new URLSearchParams({roles: roles.value});
+    const {json} = await requestResource(`nodes/${encodeURIComponent(` ${name.value}`)}/join-token?${query}`, {method: 'POST'});
+    output.replaceChildren(
+      createHtml('p', {}, `Run this once on the machine, as root, before ${formatTime(json.expires_at)}:`),
+      createHtml('pre', {class: 'command'}, `callcap join ${location.origin} --token ${json.token}`));
+  };
+  return createCard('Add a machine',
+    createHtml('div', {class: 'controls'},
+      createHtml('label', {}, 'Name', name), createHtml('label', {}, 'Roles', roles),
+      createActionButton('Create join token', output, createToken)),
+    output);
+}
+
 export async function renderMaintenancePage() {
   const [status, identity] = await Promise.all([requestJson('status?brief=true'), requestJson('identity')]);
   return createHtml('div', {class: 'page'},
     createHtml('header', {}, createHtml('h1', {}, 'Maintenance')),
-    createMaintenanceCard(status.nodes, identity.scope === 'admin'));
+    createMaintenanceCard(status.nodes, identity.scope === 'admin'),
+    identity.name === 'admin' && createJoinCard());
 }

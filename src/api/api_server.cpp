@@ -59,7 +59,9 @@ constexpr Route kRoutes[] = {
     {"GET", "v1/nodes/*/safe-to-stop", pb::Token::SIGNALING, get_stop_safety},
     {"POST", "v1/nodes/*/maintenance", pb::Token::ADMIN, start_maintenance, "duration_seconds force"},
     {"DELETE", "v1/nodes/*/maintenance", pb::Token::ADMIN, end_maintenance, "if_ready"},
+    {"POST", "v1/nodes/*/join-token", pb::Token::ADMIN, issue_join_token, "roles addresses validity_seconds"},
 };
+constexpr Route kJoinRoute = {"POST", "v1/join", pb::Token::SIGNALING, nullptr, "public_key"};
 
 // Returns the route's argument if `request` matches it.
 std::optional<std::string> match_route(const Route& route, const HttpRequest& request) {
@@ -88,13 +90,24 @@ Status check_parameter_names(const Route& route, const HttpRequest& request) {
   return absl::OkStatus();
 }
 
-StatusOr<pb::Token> authenticate_request(ApiBackend& backend, const HttpRequest& request) {
+StatusOr<std::string> get_bearer_token(const HttpRequest& request) {
   constexpr absl::string_view kScheme = "Bearer ";
   if (!absl::StartsWithIgnoreCase(request.authorization, kScheme)) {
     return absl::UnauthenticatedError("the request lacks the header \"Authorization: Bearer TOKEN\"");
   }
   std::string secret = request.authorization.substr(kScheme.size());
   absl::StripAsciiWhitespace(&secret);
+  return secret;
+}
+
+ApiResult handle_join_request(ApiBackend& backend, const HttpRequest& request) {
+  ASSIGN_OR_RETURN(const std::string token, get_bearer_token(request));
+  RETURN_IF_ERROR(check_parameter_names(kJoinRoute, request));
+  return join_node(backend, request, token);
+}
+
+StatusOr<pb::Token> authenticate_request(ApiBackend& backend, const HttpRequest& request) {
+  ASSIGN_OR_RETURN(const std::string secret, get_bearer_token(request));
   // Monitoring must keep working during an outage of the index.
   const bool is_scrape = request.path.size() == 1 && request.path[0] == "metrics";
   return backend.run_on_loop([&] {
@@ -140,6 +153,12 @@ HttpResponse create_response(ApiBackend& backend, const HttpRequest& request) {
     const std::string name = request.path.empty() ? "index.html" : request.path[0];
     if (std::optional<HttpResponse> response = serve_web_asset(name)) return *std::move(response);
   }
+  if (match_route(kJoinRoute, request)) {
+    ApiResult result = handle_join_request(backend, request);
+    if (!result.ok()) return make_error_response(result.status());
+    result->is_authenticated = true;
+    return *std::move(result);
+  }
   const Timestamp start_time = backend.node.loop.get_monotonic_time();
   const StatusOr<pb::Token> token = authenticate_request(backend, request);
   ApiResult result = token.ok() ? route_request(backend, request, *token, start_time) : token.status();
@@ -166,7 +185,7 @@ StatusOr<std::unique_ptr<ApiServer>> start_api_server(ApiOptions options, NodeCo
       new ApiBackend{context, index, store, TokenStore(index, options.admin_token_hash),
                      DownloadBudget(options.max_download_count, options.download_memory_allowance,
                                     options.shared_download_memory_size),
-                     MaintenancePlanner(context, options.etcd_members)});
+                     MaintenancePlanner(context, options.etcd_members), options});
   return start_https_server(
       options, [backend](const HttpRequest& request) { return handle_request(*backend, request); });
 }

@@ -31,6 +31,7 @@ struct ApiBackend {
   TokenStore tokens;
   DownloadBudget download_budget;
   MaintenancePlanner maintenance;
+  ApiOptions options;
   ApiCounters counters;
   ClusterReportCache cluster_reports;
   ClusterMetrics cluster_metrics;
@@ -89,5 +90,8 @@ ApiResult create_token(const ApiRequest& request);
 ApiResult revoke_token(const ApiRequest& request);
 ApiResult list_audit_entries(const ApiRequest& request);
 ApiResult decommission_node(const ApiRequest& request);
+ApiResult issue_join_token(const ApiRequest& request);
+// The only handler that authenticates its request itself, by the join token `token`.
+ApiResult join_node(ApiBackend& backend, const HttpRequest& http, const std::string& token);
 
 }  // namespace callcap

@@ -12,6 +12,7 @@
 #include "api/https_connection.h"
 #include "api/response_writer.h"
 #include "base/tls_groups.h"
+#include "runtime/reloading_tls_context.h"
 #include "runtime/socket.h"
 #include "runtime/tls_handshake.h"
 
@@ -49,7 +50,8 @@ size_t limit_connection_count(size_t count) {
 // while it answers a complete request, and waits for the client only if that request is authenticated.
 class HttpsServer final : public ApiServer {
  public:
-  HttpsServer(FileDescriptor listener, TlsContext context, const ApiOptions& options, HttpHandler handler)
+  HttpsServer(FileDescriptor listener, ReloadingTlsContext context, const ApiOptions& options,
+              HttpHandler handler)
       : listener_(std::move(listener)),
         context_(std::move(context)),
         request_timeout_(options.request_timeout),
@@ -82,7 +84,7 @@ class HttpsServer final : public ApiServer {
     if (!socket.is_valid()) return;
     const int timeout_ms = kResponseTimeout / kMillisecond;
     setsockopt(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &timeout_ms, sizeof(timeout_ms));
-    add_connection(std::make_unique<HttpsConnection>(std::move(socket), *context_));
+    add_connection(std::make_unique<HttpsConnection>(std::move(socket), context_.get_context()));
   }
 
   // Starts the timeout of the connection's state.
@@ -161,7 +163,7 @@ class HttpsServer final : public ApiServer {
   }
 
   const FileDescriptor listener_;
-  const TlsContext context_;
+  ReloadingTlsContext context_;
   const Duration request_timeout_;
   const size_t max_waiting_count_;
   const HttpHandler handler_;
@@ -184,7 +186,9 @@ class HttpsServer final : public ApiServer {
 
 StatusOr<std::unique_ptr<ApiServer>> start_https_server(const ApiOptions& options, HttpHandler handler) {
   std::signal(SIGPIPE, SIG_IGN);  // OpenSSL writes to sockets without MSG_NOSIGNAL.
-  ASSIGN_OR_RETURN(TlsContext context, create_https_context(options));
+  const auto create_context = [options] { return create_https_context(options); };
+  ASSIGN_OR_RETURN(auto context, ReloadingTlsContext::load_context(
+                                     {options.certificate_file, options.key_file}, create_context));
   ASSIGN_OR_RETURN(FileDescriptor listener, open_listener(options.listen_endpoint));
   return std::make_unique<HttpsServer>(std::move(listener), std::move(context), options, std::move(handler));
 }

@@ -10,7 +10,6 @@
 namespace callcap {
 namespace {
 
-constexpr char kAdminName[] = "admin";
 constexpr size_t kMaxNameSize = 64;
 constexpr size_t kScanPageSize = 500;
 
@@ -44,14 +43,15 @@ Task<StatusOr<pb::Token>> TokenStore::authenticate_secret(std::string secret) {
   const std::string hash = hash_token(secret);
   pb::Token token;
   if (hash == admin_token_hash_) {
-    token.set_name(kAdminName);
+    token.set_name(kClusterAdminName);
     token.set_scope(pb::Token::ADMIN);
     co_return token;
   }
   const StatusOr<CatalogEntry> entry = co_await catalog_.get_entry(kTokenKeyPrefix + hash);
   if (!entry.ok() && !absl::IsNotFound(entry.status()))
     co_return add_context(entry.status(), "cannot verify the token");
-  if (!entry.ok() || !token.ParseFromString(entry->value) || token.revoked_at() != 0) {
+  if (!entry.ok() || !token.ParseFromString(entry->value) || token.revoked_at() != 0 ||
+      token.name() == kClusterAdminName) {
     co_return absl::UnauthenticatedError("the token is unknown or revoked");
   }
   co_return token;
@@ -73,7 +73,7 @@ Task<StatusOr<std::string>> TokenStore::create_token(pb::Token token) {
   const auto has_name = [&](const StoredToken& stored) {
     return stored.token.name() == token.name() && stored.token.revoked_at() == 0;
   };
-  if (token.name() == kAdminName || std::ranges::any_of(existing, has_name)) {
+  if (token.name() == kClusterAdminName || std::ranges::any_of(existing, has_name)) {
     co_return absl::InvalidArgumentError(
         fmt::format("a token named \"{}\" exists: choose another name", token.name()));
   }
@@ -99,7 +99,7 @@ Task<StatusOr<std::vector<pb::Token>>> TokenStore::list_tokens() {
 }
 
 Task<Status> TokenStore::revoke_token(std::string name, Timestamp now) {
-  if (name == kAdminName) {
+  if (name == kClusterAdminName) {
     co_return absl::InvalidArgumentError(
         "the token \"admin\" cannot be revoked: replace admin.token and issue the node certificates again");
   }

@@ -7,6 +7,9 @@
 
 namespace callcap {
 
+// The name of the token in admin.token. No token in the catalog has it.
+inline constexpr char kClusterAdminName[] = "admin";
+
 std::string get_scope_name(pb::Token::Scope scope);
 StatusOr<pb::Token::Scope> parse_scope(std::string_view name);
 

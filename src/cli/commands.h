@@ -7,6 +7,7 @@ class CommandLine;
 // Commands that run or set up nodes.
 void add_init_command(CommandLine& command_line);
 void add_issue_certificate_command(CommandLine& command_line);
+void add_join_commands(CommandLine& command_line);
 void add_node_commands(CommandLine& command_line);
 void add_key_server_command(CommandLine& command_line);
 void add_cluster_command(CommandLine& command_line);

@@ -2,7 +2,6 @@
 
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
-#include <toml++/toml.h>
 
 #include <set>
 
@@ -43,6 +42,8 @@ Status apply_setting(CLI::App& command, std::string name, const toml::node& valu
   return absl::InvalidArgumentError(error.what());
 }
 
+}  // namespace
+
 StatusOr<toml::table> parse_settings(const std::string& path, const std::string& text) try {
   return toml::parse(text);
 } catch (const toml::parse_error& error) {
@@ -52,8 +53,6 @@ StatusOr<toml::table> parse_settings(const std::string& path, const std::string&
       fmt::format("{}:{}: {:?} is not TOML, which has the form key = \"value\": {}", path, line_number,
                   lines[line_number - 1].substr(0, 80), error.description()));
 }
-
-}  // namespace
 
 Status apply_config_file(CLI::App& command, const std::string& path) {
   ASSIGN_OR_RETURN(const std::string text, read_text_file(path));

@@ -2,6 +2,7 @@
 
 #include "cli/command_line.h"
 #include "cli/commands.h"
+#include "cluster/credential_files.h"
 #include "cluster/credentials.h"
 
 namespace callcap {
@@ -13,6 +14,7 @@ struct CertificateArguments {
   std::vector<std::string> addresses;
   std::vector<std::string> host_names;
   std::string output_directory;
+  bool is_issuer = false;
 };
 
 Status write_certificate(const CertificateArguments& arguments) {
@@ -24,8 +26,10 @@ Status write_certificate(const CertificateArguments& arguments) {
                                         "' is not an IP address; use --host-name for a DNS name");
     addresses.push_back(*address);
   }
-  return issue_certificate(arguments.credentials_directory, arguments.name, addresses, arguments.host_names,
-                           arguments.output_directory);
+  RETURN_IF_ERROR(issue_certificate(arguments.credentials_directory, arguments.name, addresses,
+                                    arguments.host_names, arguments.output_directory));
+  if (!arguments.is_issuer) return absl::OkStatus();
+  return copy_ca_key(arguments.credentials_directory, arguments.output_directory);
 }
 
 }  // namespace
@@ -62,6 +66,8 @@ void add_issue_certificate_command(CommandLine& command_line) {
                   "Directory for ca.pem, cert.pem and key.pem")
       ->type_name("DIR")
       ->required();
+  command.add_flag("--issuer", arguments->is_issuer,
+                   "Also write the CA key, with which an index node enrols machines and renews certificates");
   command_line.set_action(command, [arguments] { return to_exit_code(write_certificate(*arguments)); });
 }
 

@@ -50,6 +50,7 @@ void add_commands(callcap::CommandLine& command_line, const std::string& name) {
   // Commands that run or set up nodes.
   callcap::add_init_command(command_line);
   callcap::add_issue_certificate_command(command_line);
+  callcap::add_join_commands(command_line);
   callcap::add_node_commands(command_line);
   callcap::add_cluster_command(command_line);
   callcap::add_manual_commands(command_line);

@@ -2,7 +2,6 @@
 
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
-#include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
@@ -11,118 +10,29 @@
 
 #include "base/files.h"
 #include "base/hash.h"
+#include "cluster/credential_files.h"
 #include "runtime/tls_handshake.h"
 
 namespace callcap {
 namespace {
 
 using Path = std::filesystem::path;
-using Bio = OpenSslPointer<BIO, BIO_free>;
-using Key = OpenSslPointer<EVP_PKEY, EVP_PKEY_free>;
-using Certificate = OpenSslPointer<X509, X509_free>;
 
 constexpr int kCaValidityDays = 20 * 365;
-// Apple's clients refuse a server certificate that is valid for over 825 days.
-constexpr int kNodeValidityDays = 820;
 constexpr char kCaNamePrefix[] = "callcap CA ";
-constexpr char kSecretsLabel[] = "CALLCAP CLUSTER SECRETS V1";
 
 struct ClusterSecrets {
   uint64_t hash_key;
   char admin_token_hash[2 * SHA256_DIGEST_LENGTH];
 };
 
-struct Identity {
-  Key key;
-  Certificate certificate;
-};
-
-// `issuer` is null for a self-signed certificate.
-StatusOr<Identity> create_identity(const std::string& name, int validity_days, const Identity* issuer,
-                                   const std::vector<std::pair<int, std::string>>& extensions) {
-  Identity identity{Key(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256")), Certificate(X509_new())};
-  if (!issuer) issuer = &identity;
-  X509* certificate = identity.certificate.get();
-  X509_set_version(certificate, X509_VERSION_3);
-  ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), hash_text(generate_token()));
-  X509_time_adj_ex(X509_getm_notBefore(certificate), -1, 0, nullptr);
-  X509_time_adj_ex(X509_getm_notAfter(certificate), validity_days, 0, nullptr);
-  X509_set_pubkey(certificate, identity.key.get());
-  X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "CN", MBSTRING_UTF8, as_bytes(name).data(),
-                             -1, -1, 0);
-  X509_set_issuer_name(certificate, X509_get_subject_name(issuer->certificate.get()));
-  X509V3_CTX context{};
-  X509V3_set_ctx(&context, issuer->certificate.get(), certificate, nullptr, nullptr, 0);
-  for (const auto& [identifier, value] : extensions) {
-    const OpenSslPointer<X509_EXTENSION, X509_EXTENSION_free> extension(
-        X509V3_EXT_conf_nid(nullptr, &context, identifier, value.c_str()));
-    RETURN_IF_ERROR(
-        check_openssl(extension && X509_add_ext(certificate, extension.get(), -1), "cannot add " + value));
-  }
-  RETURN_IF_ERROR(
-      check_openssl(X509_sign(certificate, issuer->key.get(), EVP_sha256()) > 0, "cannot sign " + name));
-  return identity;
-}
-
-std::string encode_pem(const std::function<void(BIO*)>& write_blocks) {
-  const Bio output(BIO_new(BIO_s_mem()));
-  write_blocks(output.get());
-  char* data = nullptr;
-  const size_t size = BIO_get_mem_data(output.get(), &data);
-  return {data, size};
-}
-
-Status write_identity(const Identity& identity, const Path& certificate_file, const Path& key_file,
-                      const std::string& key_file_suffix = "") {
-  const std::string key = encode_pem([&](BIO* output) {
-    PEM_write_bio_PrivateKey(output, identity.key.get(), nullptr, nullptr, 0, nullptr, nullptr);
-  });
-  RETURN_IF_ERROR(write_text_file(key_file, key + key_file_suffix));
-  return write_text_file(
-      certificate_file,
-      encode_pem([&](BIO* output) { PEM_write_bio_X509(output, identity.certificate.get()); }), 0644);
-}
-
-Status read_pem(const Path& path, const std::function<bool(BIO*)>& read_block) {
-  const Bio input(BIO_new_file(path.c_str(), "r"));
-  return check_openssl(input && read_block(input.get()), "cannot read " + path.string());
-}
-
-// Returns at least one certificate.
-StatusOr<std::vector<Certificate>> read_certificates(const Path& path) {
-  std::vector<Certificate> certificates;
-  RETURN_IF_ERROR(read_pem(path, [&](BIO* input) {
-    while (X509* certificate = PEM_read_bio_X509(input, nullptr, nullptr, nullptr))
-      certificates.emplace_back(certificate);
-    return !certificates.empty();
-  }));
-  ERR_clear_error();  // The end of the file is an error.
-  return certificates;
-}
-
-StatusOr<Identity> read_authority(const Path& directory) {
-  ASSIGN_OR_RETURN(std::vector<Certificate> certificates, read_certificates(directory / "ca.pem"));
-  Identity authority{.certificate = std::move(certificates.front())};
-  RETURN_IF_ERROR(read_pem(directory / "ca-key.pem", [&](BIO* input) {
-    authority.key.reset(PEM_read_bio_PrivateKey(input, nullptr, nullptr, nullptr));
-    return authority.key && X509_check_private_key(authority.certificate.get(), authority.key.get());
-  }));
-  return authority;
-}
-
-Timestamp get_expiry(const X509* certificate) {
-  std::tm time{};
-  ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &time);
-  return timegm(&time) * kSecond;
-}
-
 StatusOr<Timestamp> read_chain_expiry(const TlsFiles& files) {
   ASSIGN_OR_RETURN(const std::vector<Certificate> chain, read_certificates(files.certificate_file));
   ASSIGN_OR_RETURN(const std::vector<Certificate> authorities, read_certificates(files.ca_file));
-  Timestamp expiry = get_expiry(chain.front().get());
+  Timestamp expiry = get_expiry(*chain.front());
   for (const Certificate& authority : authorities) {
     if (X509_check_issued(authority.get(), chain.front().get()) == X509_V_OK)
-      expiry = std::min(expiry, get_expiry(authority.get()));
+      expiry = std::min(expiry, get_expiry(*authority));
   }
   return expiry;
 }
@@ -172,50 +82,48 @@ Status create_cluster_credentials(const Path& directory) {
     if (is_missing(name)) RETURN_IF_ERROR(write_text_file(directory / name, generate_token() + "\n"));
   }
   if (!is_missing("ca.pem")) return absl::OkStatus();
-  ASSIGN_OR_RETURN(const Identity authority,
-                   create_identity(kCaNamePrefix + generate_token().substr(0, 8), kCaValidityDays, nullptr,
+  const Key key = generate_key();
+  const CertificateContent content{kCaNamePrefix + generate_token().substr(0, 8),
+                                   kCaValidityDays,
                                    {{NID_basic_constraints, "critical,CA:TRUE"},
                                     {NID_key_usage, "critical,keyCertSign,cRLSign"},
-                                    {NID_subject_key_identifier, "hash"}}));
-  return write_identity(authority, directory / "ca.pem", directory / "ca-key.pem");
+                                    {NID_subject_key_identifier, "hash"}}};
+  ASSIGN_OR_RETURN(const Certificate certificate, create_certificate(content, *key, nullptr, *key));
+  RETURN_IF_ERROR(write_text_file(directory / kCaKeyFileName, encode_private_key(*key)));
+  return write_text_file(directory / "ca.pem", encode_certificate(*certificate), 0644);
 }
 
 Status issue_certificate(const Path& cluster_directory, const std::string& name,
                          const std::vector<IpAddress>& addresses, const std::vector<std::string>& host_names,
                          const Path& output_directory) {
   RETURN_IF_ERROR(check_node_name(name));
-  std::string alternative_names = "DNS:" + name;
-  for (const IpAddress& address : addresses) alternative_names += ",IP:" + format_ip_address(address);
   for (const std::string& host_name : host_names) {
     if (!is_valid_name(host_name, 253))
       return absl::InvalidArgumentError("'" + host_name + "' is not a host name");
-    alternative_names += ",DNS:" + host_name;
   }
-  ASSIGN_OR_RETURN(const Identity authority, read_authority(cluster_directory));
-  ASSIGN_OR_RETURN(const std::string trusted_certificates, read_text_file(cluster_directory / "ca.pem"));
+  ASSIGN_OR_RETURN(const auto authority, CertificateAuthority::load_authority(cluster_directory));
   ASSIGN_OR_RETURN(const std::string secrets, encode_secrets(cluster_directory));
-  ASSIGN_OR_RETURN(const Identity identity, create_identity(name, kNodeValidityDays, &authority,
-                                                            {{NID_basic_constraints, "critical,CA:FALSE"},
-                                                             {NID_key_usage, "critical,digitalSignature"},
-                                                             {NID_ext_key_usage, "serverAuth,clientAuth"},
-                                                             {NID_authority_key_identifier, "keyid"},
-                                                             {NID_subject_alt_name, alternative_names}}));
-  RETURN_IF_ERROR(make_directories(output_directory));
-  RETURN_IF_ERROR(write_text_file(output_directory / "ca.pem", trusted_certificates, 0644));
-  return write_identity(identity, output_directory / "cert.pem", output_directory / "key.pem", secrets);
+  const Key key = generate_key();
+  ASSIGN_OR_RETURN(const std::string certificate,
+                   authority.issue_certificate({name, addresses, host_names}, *key));
+  return write_credential_files(output_directory, {authority.get_trusted_certificates(), certificate,
+                                                   encode_private_key(*key), secrets});
 }
 
 StatusOr<NodeCredentials> load_node_credentials(const Path& directory) {
   const TlsFiles files{directory / "ca.pem", directory / "cert.pem", directory / "key.pem"};
   std::optional<ClusterSecrets> secrets;
-  const Status status = read_pem(files.key_file, [&](BIO* input) {
+  const auto read_secrets = [&](BIO* input) {
     uint8_t* data = nullptr;
     long size = 0;
     PEM_bytes_read_bio(&data, &size, nullptr, kSecretsLabel, input, nullptr, nullptr);
     if (size == sizeof(ClusterSecrets)) secrets = load_unaligned<ClusterSecrets>(data);
     OPENSSL_free(data);
     return secrets.has_value();
-  });
+  };
+  const StatusOr<std::string> text = read_text_file(files.key_file);
+  const Status status =
+      text.ok() ? decode_pem(*text, "cannot read " + files.key_file.string(), read_secrets) : text.status();
   RETURN_IF_ERROR(
       add_context(status, "--credentials must be an output directory of `callcap issue-certificate`"));
   ASSIGN_OR_RETURN(const Timestamp expires_at, read_chain_expiry(files));

@@ -10,6 +10,7 @@
 
 #include "base/files.h"
 #include "client/api_connection.h"
+#include "cluster/credential_files.h"
 #include "cluster/credentials.h"
 #include "index/resident_mark.h"
 #include "local_cluster/namespaces.h"
@@ -115,6 +116,8 @@ Status start_processes(const ClusterLayout& layout, std::span<const LocalProcess
   for (const LocalProcess& process : processes) {
     RETURN_IF_ERROR(issue_certificate(layout.get_credentials_directory(), process.name,
                                       {process.management_address}, {}, process.get_credentials_directory()));
+    if (std::ranges::count(process.roles, "index") > 0)
+      RETURN_IF_ERROR(copy_ca_key(layout.get_credentials_directory(), process.get_credentials_directory()));
     if (process.is_started_automatically) RETURN_IF_ERROR(start_process(process));
   }
   for (const LocalProcess& process : processes) {

@@ -20,6 +20,7 @@
 #include "cluster/synchronized_clock.h"
 #include "correlate/log_version.h"
 #include "index/resident_mark.h"
+#include "node/certificate_renewal.h"
 #include "node/hep_listener.h"
 #include "node/machine.h"
 #include "node/node_environment.h"
@@ -36,7 +37,6 @@ namespace {
 
 // Makes run_node destroy the node and create it again.
 constexpr int kRestartSignal = SIGUSR1;
-constexpr Duration kMinCertificateValidity = 30 * kDay;
 constexpr Duration kIndexRetryInterval = 2 * kSecond;
 constexpr Duration kNamespaceCheckInterval = 250 * kMillisecond;
 
@@ -202,6 +202,8 @@ class Node {
     context_->object_store = object_store_.get();
     context_->object_store_after = options_.object_store_after;
     update_retention();
+    loop_.spawn_task(certificate_renewer_.emplace(*context_, credentials_).maintain_certificate());
+    if (options_.is_index) serve_certificate_renewals(*context_, options_.credentials_directory);
     RoleResources resources{packet_source_.get(), options_.sniffer, options_.is_store, index_store_.get(),
                             [this](pb::NodeStatus& status) { report_process_status(status); }};
     resources.resident_mark = resident_mark_.get();
@@ -310,14 +312,7 @@ class Node {
                to_seconds(get_process_cpu_time()));
     add_metric(status, "process_memory_bytes", "Resident memory of the process, without the capture rings.",
                get_resident_memory_size());
-    const Duration validity = credentials_.expires_at - loop_.get_wall_time();
-    add_metric(status, "certificate_validity_seconds",
-               "Time until the node's certificate or its CA's expires.", to_seconds(validity));
-    if (validity < kMinCertificateValidity) {
-      raise_alert(status, "certificate_expiring",
-                  fmt::format("the certificate or its CA expires in {:.1f} days; rotate it",
-                              static_cast<double>(validity) / kDay));
-    }
+    certificate_renewer_->report_status(status);
     if (!index_status_.ok()) {
       status.set_is_ready(false);
       raise_alert(status, "index_storage_failed", "cannot open the index: " + get_message(index_status_));
@@ -366,6 +361,7 @@ class Node {
   std::optional<Peers> peers_;
   std::optional<SynchronizedClock> clock_;
   std::optional<NodeContext> context_;
+  std::optional<CertificateRenewer> certificate_renewer_;
   std::optional<NodeRoles> roles_;
   std::unique_ptr<ApiServer> api_server_;
   std::unique_ptr<ApiServer> metrics_server_;

@@ -2,6 +2,7 @@
 
 #include <sys/epoll.h>
 
+#include "runtime/reloading_tls_context.h"
 #include "runtime/socket.h"
 #include "runtime/synchronization.h"
 #include "runtime/tls_connection.h"
@@ -37,8 +38,8 @@ std::string choose_channel(const std::string& method, const Message& request) {
 
 class TlsNetwork : public Network {
  public:
-  TlsNetwork(EpollLoop& loop, TlsContext context, NetworkStatistics& statistics, FileDescriptor listener,
-             const Endpoint& endpoint, std::string local_name)
+  TlsNetwork(EpollLoop& loop, ReloadingTlsContext context, NetworkStatistics& statistics,
+             FileDescriptor listener, const Endpoint& endpoint, std::string local_name)
       : loop_(loop),
         context_(std::move(context)),
         statistics_(statistics),
@@ -168,8 +169,8 @@ class TlsNetwork : public Network {
   uint64_t add_connection(FileDescriptor socket, const IpAddress& peer_address, TlsSide side,
                           const std::string& peer_name) {
     const uint64_t connection_id = next_connection_id_++;
-    const auto stream =
-        std::make_shared<TlsConnection>(loop_, *context_, statistics_, std::move(socket), side, peer_name);
+    const auto stream = std::make_shared<TlsConnection>(loop_, context_.get_context(), statistics_,
+                                                        std::move(socket), side, peer_name);
     connections_[connection_id] = {stream, peer_address, loop_.get_monotonic_time()};
     stream->start_io(
         [this, connection_id](RpcFrame frame) { receive_frame(connection_id, std::move(frame)); },
@@ -271,7 +272,7 @@ class TlsNetwork : public Network {
   }
 
   EpollLoop& loop_;
-  TlsContext context_;
+  ReloadingTlsContext context_;
   NetworkStatistics& statistics_;
   FileDescriptor listener_;
   Endpoint endpoint_;
@@ -286,10 +287,13 @@ class TlsNetwork : public Network {
 
 StatusOr<ListeningNetwork> open_tls_network(EpollLoop& loop, const Endpoint& endpoint, const TlsFiles& files,
                                             std::string local_name) {
-  ASSIGN_OR_RETURN(TlsContext context, create_tls_context(files));
+  const auto create_context = [files] { return create_tls_context(files); };
+  ASSIGN_OR_RETURN(auto context,
+                   ReloadingTlsContext::load_context({files.ca_file, files.certificate_file, files.key_file},
+                                                     create_context));
   ASSIGN_OR_RETURN(FileDescriptor listener, open_listener(endpoint));
   const Endpoint bound_endpoint{endpoint.address, get_local_port(listener.get())};
-  if (local_name.empty()) local_name = get_common_name(*SSL_CTX_get0_certificate(context.get()));
+  if (local_name.empty()) local_name = get_common_name(*SSL_CTX_get0_certificate(&context.get_context()));
   auto statistics = std::make_unique<NetworkStatistics>();
   auto network = std::make_unique<TlsNetwork>(loop, std::move(context), *statistics, std::move(listener),
                                               bound_endpoint, std::move(local_name));

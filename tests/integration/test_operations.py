@@ -17,7 +17,8 @@ pytestmark = pytest.mark.live
 
 ETCD_MEMBERS = ["etcd1", "etcd2", "etcd3"]
 ADDRESSES = {name: f"198.18.0.{index + 1}"
-             for index, name in enumerate([*ETCD_MEMBERS, "index1", "index2", "index3", "index4", "gateway"])}
+             for index, name in enumerate(
+                 [*ETCD_MEMBERS, "index1", "index2", "index3", "index4", "gateway", "joined"])}
 ISSUE_COMMAND, ETCD_COMMAND = get_code_blocks("A cluster")
 
 
@@ -42,10 +43,10 @@ class Deployment:
             self.start_process(name)
         self.wait_until_healthy()
 
-    def issue_certificate(self, name):
+    def issue_certificate(self, name, *options):
         command = ISSUE_COMMAND.replace("/root/callcap-credentials", str(self.credentials))
         run_command("env", "-C", self.host.directory, f"PATH={BUILD_DIRECTORY}", f"NAME={name}",
-                    f"IP={ADDRESSES[name]}", "/bin/sh", "-c", command)
+                    f"IP={ADDRESSES[name]}", "/bin/sh", "-c", " ".join([command.strip(), *options]))
 
     def start_process(self, name, roles=("index,store",)):
         address = ADDRESSES[name]
@@ -168,6 +169,40 @@ def test_node_joins_while_etcd_member_is_down(deployment):
     wait_until(lambda: "index4" in deployment.run_client("status").stdout, "status lists index4")
     deployment.start_process("etcd1")
     deployment.wait_until_ready("etcd1")
+
+
+def test_machine_joins_with_a_token_and_renews_its_certificate(deployment, tmp_path):
+    host, url = deployment.host, f"https://{ADDRESSES['index2']}:7443"
+    address, credentials = ADDRESSES["joined"], tmp_path / "credentials"
+    assert "--issuer" in deployment.run_client("join-token", "joined", exit_codes=(1,)).stderr
+    deployment.issue_certificate("index2", "--issuer")
+    token = deployment.run_client("join-token", "joined", "--roles", "store,api", "--address", address,
+                                  "--url", url).stdout.strip()
+    (tmp_path / "callcap.toml").write_text((REPOSITORY_ROOT / "packaging/callcap.toml").read_text())
+    host.run_command(CALLCAP, "join", url, "--token", token, "--output-directory", tmp_path,
+                     "--failure-domain", "joined")
+    refusal = host.run_command(CALLCAP, "join", url, "--token", token, "--output-directory",
+                               tmp_path / "second", exit_codes=(1,))
+    assert "already been used" in refusal.stderr
+
+    short_certificate = run_command(
+        "openssl", "req", "-x509", "-key", credentials / "key.pem", "-subj", "/CN=joined", "-days", 10,
+        "-CA", credentials / "ca.pem", "-CAkey", deployment.credentials / "ca-key.pem").stdout
+    (credentials / "cert.pem").write_text(short_certificate)
+    deployment.processes["joined"] = host.start_command(
+        "joined", CALLCAP, "node", "--config", tmp_path / "callcap.toml",
+        "--data-directory", tmp_path / "data")
+    wait_until(lambda: (credentials / "cert.pem").read_text() != short_certificate, "it is renewed")
+    served = host.run_command("sh", "-c", f"openssl s_client -connect {address}:7443 < /dev/null").stdout
+    assert (credentials / "cert.pem").read_text() in served
+    wait_until(lambda: re.search(r"joined +store +ready", deployment.run_client("status").stdout),
+               "it is ready")
+    wait_until(lambda: "certificate_expiring" not in deployment.run_client("status").stdout, "its alert ends")
+    deployment.run_client("decommission", "joined")
+    wait_until(lambda: deployment.run_client("status", "--safe-to-stop", "joined",
+                                             exit_codes=(0, 1)).returncode == 0, "it may stop")
+    deployment.stop_process("joined")
+    deployment.wait_until_healthy()
 
 
 def test_rolling_restart_stops_one_index_replica_at_a_time(deployment):

@@ -441,6 +441,24 @@ def test_empty_page_with_a_next_page_is_not_the_end(cluster, browser):
     assert "No calls match" not in browser.wait_for_element("main").text
 
 
+def test_maintenance_page_reserves_and_releases_a_node(cluster, browser):
+    browser.sign_in(f"{cluster.description['urls'][0]}/#/maintenance", cluster.token)
+    browser.wait_for_element("option", "index2").click()
+    wait_until(lambda: cluster.run_client("status", "--safe-to-stop", "index2",
+                                          exit_codes=(0, 1)).returncode == 0, "index2 is safe to stop")
+    browser.wait_for_element("button", "Start maintenance").click()
+    browser.wait_for_element("td", "index2")
+    browser.wait_for_element("option", "index3").click()
+    browser.wait_for_element("button", "Is it safe to stop?").click()
+    browser.wait_for_element("[role=status]", "not safe to stop")
+    browser.wait_for_element("option", "index2").click()
+    browser.wait_for_element("button", "End maintenance").click()
+    browser.wait_for_element(".empty", "No node is in maintenance")
+    browser.wait_for_element("input[name=name]").send_keys("relay9")
+    browser.wait_for_element("button", "Create join token").click()
+    browser.wait_for_element("pre", "--token callcap-join-")
+
+
 def test_redundancy_is_unknown_while_a_store_node_is_down(cluster, browser):
     browser.sign_in(f"{cluster.description['urls'][0]}/#/calls/%", cluster.token)
     browser.wait_for_element("h1", "Call not found")

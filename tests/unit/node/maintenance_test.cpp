@@ -59,6 +59,11 @@ class MaintenanceTest : public NodeFixture {
         .value();
   }
 
+  bool can_read_call(const std::string& call_id) {
+    const pb::BlockLocation location = find_calls(call_id).at(0).fragments(0).fragment().location();
+    return get_node("index3").run_task(get_roles("index3").get_store_client().read_block(location)).ok();
+  }
+
   EtcdMembers etcd;
   std::map<std::string, MaintenancePlanner> planners;
 };
@@ -122,8 +127,34 @@ TEST_F(MaintenanceTest, StoreNodesStopTogetherOnlyWhileEverySegmentIsReadable) {
   for (const std::string& name : stopped_nodes) {
     if (get_node(name).is_running()) get_node(name).lose_power();
   }
-  const pb::BlockLocation location = find_calls("call").at(0).fragments(0).fragment().location();
-  EXPECT_TRUE(get_node("index3").run_task(get_roles("index3").get_store_client().read_block(location)).ok());
+  EXPECT_TRUE(can_read_call("call"));
+}
+
+TEST_F(MaintenanceTest, RestartsRackByRackWhileAnotherNodeIsDown) {
+  std::map<std::string, std::vector<std::string>> racks;
+  for (int number = 0; number < 24; ++number) {
+    const std::string rack = fmt::format("rack{}", number / 4);
+    add_node(racks[rack].emplace_back(fmt::format("store{}", number)), "store", rack);
+  }
+  cluster->run_for(60 * kSecond);
+  send_call("before");
+  cluster->run_for(60 * kSecond);
+  get_node(racks["rack0"].back()).lose_power();
+  racks["rack0"].pop_back();
+  for (const auto& [rack, names] : racks) {
+    for (const std::string& name : names)
+      ASSERT_TRUE(start_maintenance(name)) << ::testing::PrintToString(list_risks(name));
+    for (const std::string& name : names) get_node(name).lose_power();
+    send_call(rack);
+    cluster->run_for(60 * kSecond);
+    for (const std::string& call_id : {rack, std::string("before")}) {
+      expect_complete_call(call_id);
+      EXPECT_TRUE(can_read_call(call_id)) << call_id << " without " << rack;
+    }
+    for (const std::string& name : names) get_node(name).start_process();
+    cluster->run_for(30 * kSecond);
+    for (const std::string& name : names) end_maintenance(name);
+  }
 }
 
 TEST_F(MaintenanceTest, SnifferLeavesAMirrorInMaintenanceAndWaitsUntilThen) {

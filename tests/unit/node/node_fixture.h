@@ -32,9 +32,10 @@ class NodeFixture : public ::testing::Test {
   }
 
   // Only index nodes serve the API.
-  void add_node(const std::string& name, const std::string& roles) {
+  void add_node(const std::string& name, const std::string& roles, const std::string& failure_domain = "") {
     pb::NodeInfo info;
     info.set_name(name);
+    info.set_failure_domain(failure_domain);
     info.set_is_sniffer(roles.starts_with("sniffer"));
     info.set_is_store(roles.find("store") != std::string::npos);
     info.set_is_index(roles.ends_with("index"));
