@@ -4,3 +4,4 @@ target_compile_options(callcap-keylog PRIVATE -fno-exceptions -fno-rtti -fvisibi
 target_link_options(callcap-keylog PRIVATE -nostdlib++ -fno-sanitize=all -Wl,-z,defs)
 set_target_properties(callcap-keylog PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 install(TARGETS callcap-keylog LIBRARY DESTINATION lib/callcap)
+add_dependencies(callcap callcap-keylog)

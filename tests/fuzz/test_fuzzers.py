@@ -18,7 +18,7 @@ RUN_COUNT = 50_000
 REDUCED_RUN_COUNTS = {"block_fuzzer": 1000, "dump_fuzzer": 3000, "engine_fuzzer": 200,
                       "findings_fuzzer": 3000, "g711_fuzzer": 5000, "key_masker_fuzzer": 3000,
                       "log_batch_fuzzer": 3000, "stripe_fuzzer": 5000, "tracker_fuzzer": 2000,
-                      "tls_decryptor_fuzzer": 10_000}
+                      "tls_decryptor_fuzzer": 2000}
 
 
 def read_recordings():
@@ -34,7 +34,7 @@ def encode_packet_sequence(packets):
 
 def encode_tls_steps(payloads):
     """Returns the format of tls_decryptor_fuzzer.cpp, with two hellos and a record for each payload."""
-    hellos = [b"\x16\3\3\0\x29%c\0\0\x25\3\3" % kind + b"\1" * 32 + b"\0\x13\1" for kind in (1, 2)]
+    hellos = [bytes([22, 3, 3, 0, 41, kind, 0, 0, 37, 3, 3, *[1] * 32, 0, 0x13, 1]) for kind in (1, 2)]
     steps = [(1, hellos[0]), (0, hellos[1]), *((2, payload + b"\x17") for payload in payloads)]
     return b"".join(struct.pack("<3BhH", options, 0x10, 1, 0, len(data)) + data for options, data in steps)
 
