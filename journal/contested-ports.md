@@ -40,8 +40,8 @@ These rounds are too few to show a benefit: 0.4.0 has about one incident in 15,0
 |---|---|---|
 | A call without a captured BYE got the next call's media | It had both addresses, and the next call, behind a NAT, only the host | A host match that starts with its binding supersedes a call whose media has stopped |
 | The same, if the next call's answer is missing too | A received offer was no candidate for what its sender sent | It is one if the node replies on that flow |
-| A call gets the stream of the next call on its addresses, whose INVITE is missing | The stream begins under 0.5 s after its own | Open. `test_call_without_a_captured_invite_stays_out_of_the_previous_one` expects the failure |
-| The answer is missing | The ACK and BYE neither end the offer nor give a gap | [Open](bugs/missing-answer-gives-no-gap.md) |
+| A call gets the stream of the next call on its addresses, whose INVITE is missing | The stream begins under 0.5 s after its own | [Fixed](unreported-losses.md) if both directions start |
+| The answer is missing | The ACK and BYE neither end the offer nor give a gap | [Fixed](unreported-losses.md) |
 
 A relay's report from a port that it disclosed 2 s later was the silent loss of round 51003. That call is now a candidate. With these changes, the three rounds have
 1,112 observations in gaps (0.013%), and no silent loss. Another 1,210 (0.014%) that are part of two calls are in gaps, and outside the limit. Three attempts failed:

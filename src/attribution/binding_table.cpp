@@ -53,7 +53,8 @@ auto get_indexed_fields(const MediaBinding& binding) {
 MediaBinding make_media_binding(Binding binding) {
   return {.id = binding.id,
           .call = {binding.identity.leg, binding.identity.root, binding.range.start,
-                   std::min(binding.call_start, binding.range.start)},
+                   std::min(binding.call_start, binding.range.start), /*reuse_time=*/0,
+                   binding.identity.call_start},
           .local = binding.local,
           .local_rtcp = binding.local_rtcp.port == 0 ? binding.local : binding.local_rtcp,
           .peer = binding.peer,
@@ -90,7 +91,10 @@ std::optional<MediaBinding> BindingTable::store_binding(const MediaBinding& bind
   }
   entry.expiry_time = std::max(now, binding.range.end) + kRetention;
   *entry.binding = binding;
-  if (previous) entry.binding->expired_media_time = previous->expired_media_time;
+  if (previous) {
+    entry.binding->expired_media_time = previous->expired_media_time;
+    entry.binding->expired_media_peer = previous->expired_media_peer;
+  }
   if (changes_indexes) add_to_indexes(*entry.binding);
   return previous;
 }
@@ -189,10 +193,13 @@ BindingList BindingTable::list_call_bindings(const CallReference& call, const En
   return result;
 }
 
-void BindingTable::add_expired_media(const CallReference& call, const Endpoint& local, Timestamp last_time) {
+void BindingTable::add_expired_media(const CallReference& call, const Endpoint& local, const Endpoint& peer,
+                                     Timestamp last_time) {
   for (const MediaBinding* binding : list_call_bindings(call, local)) {
-    if (last_time > std::max(binding->expired_media_time, binding->range.start + kTimeTolerance))
-      entries_.at(binding->id).binding->expired_media_time = last_time;
+    if (last_time <= std::max(binding->expired_media_time, binding->range.start + kTimeTolerance)) continue;
+    MediaBinding& stored = *entries_.at(binding->id).binding;
+    stored.expired_media_time = last_time;
+    stored.expired_media_peer = peer;
   }
 }
 

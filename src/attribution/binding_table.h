@@ -52,6 +52,7 @@ struct MediaBinding {
   std::string media_type;  // Empty for audio.
   std::string rtp_maps;
   Timestamp expired_media_time = 0;  // Of the call's last RTP packet on `local` in a stream that was removed.
+  Endpoint expired_media_peer;       // The other address of that packet.
 
   Timestamp get_earliest_media_time() const {
     return std::max(call_start - kTimeTolerance, range.start - kEarlyMediaTime);
@@ -82,7 +83,7 @@ struct MediaBinding {
     archive(id, call, local, local_rtcp, peer, peer_rtcp, signaling_address, range, call_start, answer_time,
             expired_media_time, is_tcp, is_relay_port, is_forwarded, is_originated, sender, is_shed,
             is_encrypted, peer_party, media_type, rtp_maps, hep, is_inherited, is_sender_off_route,
-            route_node, is_ended_by_message, is_tapped);
+            route_node, is_ended_by_message, is_tapped, expired_media_peer);
   }
 };
 
@@ -102,7 +103,8 @@ class BindingTable {
   void expire_bindings(Timestamp now, const std::function<bool(const MediaBinding&)>& is_needed);
 
   // Call it when an RTP stream of `call` on `local` is removed.
-  void add_expired_media(const CallReference& call, const Endpoint& local, Timestamp last_time);
+  void add_expired_media(const CallReference& call, const Endpoint& local, const Endpoint& peer,
+                         Timestamp last_time);
 
   // Returns null if the binding has expired.
   const MediaBinding* find_binding(uint64_t id) const;

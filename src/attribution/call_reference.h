@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "base/leg_id.h"
 #include "base/time.h"
 
@@ -16,7 +18,10 @@ struct CallReference {
   Timestamp time = kMaxTimestamp;  // A time during the call. The default matches every call with the LegId.
   Timestamp call_start = 0;        // Not after `time`. Nodes can differ about it, so it proves no reuse.
   Timestamp reuse_time = 0;        // If not 0, references with an earlier `time` are to another call.
+  Timestamp session_start = 0;     // Of the latest relay session, which the index can give to another call.
 
+  // A fragment has no packets from both sides of this time.
+  Timestamp get_fragment_start() const { return std::max(call_start, std::min(session_start, time)); }
   bool has_leg(const LegId& id) const { return leg == id || root == id; }
   bool is_same_call(const CallReference& other) const {
     return (has_leg(other.root) || has_leg(other.leg)) && time >= other.reuse_time &&

@@ -100,6 +100,33 @@ bool is_hold_confirmed_by_end(const RangeContext& context, const BindingMatch& m
          context.coverage.covers_binding(binding, {start - kMaxReactionTime, binding.range.end});
 }
 
+// True for RTP with a new sender, between addresses that the call of `match` has neither announced nor used.
+// If that replaces the call's media, the capture can lack its end and the setup of the port's next call.
+bool is_unannounced_flow(const RangeContext& context, const BindingMatch& match) {
+  const Endpoint& remote = match.is_source ? context.key.destination : context.key.source;
+  const auto is_earlier_media = [&](const StreamHistory* other) {
+    return other->key.kind == StreamKind::kRtp && other->first_time < context.run_start &&
+           (other->key.source == remote || other->key.destination == remote ||
+            other->key.ssrc == context.key.ssrc) &&
+           other->find_range(context.run_start - 1).verdict.is_attributed_to(match.binding->call);
+  };
+  return context.is_rtp() && !match.has_both_addresses() && match.binding->expired_media_peer != remote &&
+         std::ranges::none_of(list_binding_streams(context.streams, *match.binding), is_earlier_media);
+}
+
+// True if new RTP runs in both directions after `end`. The party that ended a call starts no stream in it.
+bool has_media_restarted(const RangeContext& context, Timestamp end) {
+  const auto is_new = [&](const StreamHistory* other) {
+    return other->key.kind == StreamKind::kRtp && other->first_time > end + kTimeTolerance &&
+           other->first_time < end + kMaxLateStartTime + kMaxReactionTime;
+  };
+  return is_new(&context.stream) &&
+         std::ranges::any_of(context.list_flow_streams(), [&](const StreamHistory* other) {
+           return is_new(other) && other->key.source == context.key.destination &&
+                  other->key.destination == context.key.source;
+         });
+}
+
 }  // namespace
 
 CandidateInspector::CandidateInspector(const RangeContext& context, const BindingMatches& matches)
@@ -230,9 +257,9 @@ Timing CandidateInspector::find_timing_after_end() const {
                : Timing::kAfterEnd;
   }
   const Duration delay = find_earliest_sender_start() - last_binding_end_;
-  return delay > kMaxLateStartTime || (delay > kTimeTolerance && has_stream_that_ended_with_call())
-             ? Timing::kAfterEnd
-             : Timing::kAtEnd;
+  if (delay > kMaxLateStartTime || (delay > kTimeTolerance && has_stream_that_ended_with_call()))
+    return Timing::kAfterEnd;
+  return has_media_restarted(context_, last_binding_end_) ? Timing::kAfterEnd : Timing::kAtEnd;
 }
 
 // True if the call is known to have had the address at the start of the range. An open binding does not show
@@ -267,6 +294,9 @@ bool CandidateInspector::is_hold_confirmed(const BindingMatch& match) const {
     return match.has_both_addresses() && activity.is_running && !has_sign_of_release(context_, binding) &&
            coverage.covers_binding(binding, {std::max(hold.start, start - kSecond), hold.end});
   }
+  if (!activity.is_running && activity.last_time != 0 && !binding.is_ended_by_message &&
+      is_unannounced_flow(context_, match))
+    return false;
   if (activity.last_time > start - kMaxReactionTime) return true;
   const bool is_specific = match.has_both_addresses() || binding.is_nat_of_peer(get_remote().address);
   const Timestamp latest_start = activity.last_time != 0

@@ -77,6 +77,7 @@ class InstanceComparison {
             .is_setup_over = is_setup_over(),
             .is_setup_observed = is_setup_observed(),
             .has_reused_sequence = has_reused_sequence(),
+            .fits_pending_attempt = fits_pending_attempt(),
             .transaction = compare_transactions(),
             .dialog = compare_dialogs(),
             .phase = phase_,
@@ -115,10 +116,30 @@ class InstanceComparison {
     return later_.start > setup_end_ + (phase_ == Phase::kSetup ? kRingingTimeout : kRetryWindow);
   }
 
+  // True if a sender of `instance` calls another number after `attempt`, other than by adding digits (RFC
+  // 3578). The end of `attempt` can be missing.
+  bool is_redial(const Instance& instance, const Instance::Attempt& attempt) const {
+    const Instance::Attempt* invite = later_.attempts.empty() ? nullptr : &later_.attempts.front();
+    return invite && std::ranges::count(instance.attempts, invite->source, &Instance::Attempt::source) != 0 &&
+           invite->start > attempt.start + kMaxHiddenRetryDelay &&
+           compare_numbers(instance, later_) != Numbers::kEqual &&
+           !(later_.to_number.starts_with(instance.to_number) &&
+             are_equal_numbers(instance.from_number, later_.from_number));
+  }
+
+  bool fits_pending_attempt() const {
+    const auto is_pending = [](const Instance::Attempt& attempt) { return attempt.final_status == 0; };
+    return later_.attempts.empty() && std::ranges::any_of(call_, [&](const Instance& instance) {
+             return compare_numbers(instance, later_) == Numbers::kEqual &&
+                    (instance.attempts.empty() ? answer_time_ == 0
+                                               : std::ranges::any_of(instance.attempts, is_pending));
+           });
+  }
+
   bool is_setup_observed() const {
     return std::ranges::any_of(call_, [&](const Instance& instance) {
       const auto can_fork = [&](const Instance::Attempt& attempt) {
-        return later_.loss_end <= attempt.start &&
+        return later_.loss_end <= attempt.start && !is_redial(instance, attempt) &&
                (answer_time_ == 0 ? attempt.end == 0 : later_.start <= answer_time_ + kForkWindow);
       };
       // No call ends and is dialed again as soon as a retry follows a challenge or the ACK of a failure.

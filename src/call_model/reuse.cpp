@@ -26,7 +26,7 @@ Reuse decide_for_invite(const ReuseEvidence& evidence) {
       if (evidence.is_setup_over) return kOtherCall;
       // A fork can have another sender, another callee and an equal CSeq.
       if (evidence.is_setup_observed) return kSameCall;
-      return has_other_number || (evidence.phase == Phase::kAnswered && evidence.has_reused_sequence)
+      return evidence.phase == Phase::kAnswered && (has_other_number || evidence.has_reused_sequence)
                  ? kOtherCall
                  : kUndecided;
     case Phase::kFailed:
@@ -44,8 +44,10 @@ Reuse decide_for_invite(const ReuseEvidence& evidence) {
 
 Reuse decide_for_missed_invite(const ReuseEvidence& evidence) {
   const bool is_open = evidence.phase == Phase::kSetup || evidence.phase == Phase::kAnswered;
-  // The INVITE of another call would have been captured.
-  if (is_open && evidence.loss == Loss::kNone) return kSameCall;
+  // A capture can lack packets without reporting a loss, so the messages must fit the open call too.
+  if (is_open && evidence.loss == Loss::kNone &&
+      (evidence.dialog == Identifier::kCommon || evidence.fits_pending_attempt))
+    return kSameCall;
   if (evidence.transaction == Identifier::kCommon || evidence.overlap == Overlap::kOnOtherNode)
     return kSameCall;
   if (evidence.dialog == Identifier::kCommon) {

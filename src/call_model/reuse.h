@@ -47,6 +47,9 @@ struct ReuseEvidence {
   // The later instance's node has missed nothing since an attempt, of which a fork or retry can start.
   bool is_setup_observed = false;
   bool has_reused_sequence = false;  // A request has a known CSeq on its hop, and another Via branch.
+  // The later instance starts inside a dialog, with the numbers of a pending attempt whose answer can be
+  // missing.
+  bool fits_pending_attempt = false;
   Identifier transaction = Identifier::kUnrelated;
   Identifier dialog = Identifier::kUnrelated;
   Phase phase = Phase::kSetup;

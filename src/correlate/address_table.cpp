@@ -186,6 +186,7 @@ std::optional<pb::PeerUpdate> AddressTable::examine_streams(const StreamTable& s
   expire_claims(now);
   pb::PeerUpdate update;
   std::vector<UnboundStream> unbound;
+  std::vector<UnboundStream> streams_on_released_ports;
   const bool is_renewal_due = now % kRenewalInterval == 0;
   if (is_renewal_due) unbound_stream_count_ = 0;
   for (uint32_t index = 0; index < streams.get_slot_count(); ++index) {
@@ -207,9 +208,15 @@ std::optional<pb::PeerUpdate> AddressTable::examine_streams(const StreamTable& s
     const LegId port_holder = stream.is_received && registered_.get_history(key.source.address).empty()
                                   ? find_holder_with_other_stream(streams, bindings, stream)
                                   : LegId{};
+    const auto has_ended = [&](const MediaBinding* binding) {
+      return binding->range.end <= stream.first_time;
+    };
     if (port_holder != LegId{} || bindings.find_bindings(stream.get_local_endpoint()).empty())
       unbound.push_back(
           {node_, stream.get_local_endpoint(), stream.get_remote_endpoint(), stream.first_time, port_holder});
+    else if (std::ranges::all_of(bindings.find_bindings(stream.get_local_endpoint()), has_ended))
+      streams_on_released_ports.push_back(
+          {node_, stream.get_local_endpoint(), stream.get_remote_endpoint(), stream.first_time, {}, true});
     // A stream that is older than the engine can be of a call whose signaling is older too.
     unbound_stream_count_ += stream.is_sent && age > kMaxStaleTime && stream.last_time + kSecond > now &&
                              stream.first_time > first_time_ + kRenewalInterval &&
@@ -221,13 +228,14 @@ std::optional<pb::PeerUpdate> AddressTable::examine_streams(const StreamTable& s
     if (std::optional<AddressOwner> owner = derive_claim(address, use, Basis::kSendsMedia, now))
       announce_claim(address, *std::move(owner), now, update);
   }
+  add_probes(unbound, now, update);
+  std::ranges::move(streams_on_released_ports, std::back_inserter(unbound));
   discover_addresses(std::move(unbound), tracker, now, update);
   return update.ByteSizeLong() > 0 ? std::optional(std::move(update)) : std::nullopt;
 }
 
 void AddressTable::discover_addresses(std::vector<UnboundStream> unbound, Tracker& tracker, Timestamp now,
                                       pb::PeerUpdate& update) {
-  add_probes(unbound, now, update);
   std::ranges::move(std::exchange(peer_streams_, {}), std::back_inserter(unbound));
   if (unbound.empty()) return;
   for (auto& [address, owner] : tracker.match_unbound_streams(unbound)) {

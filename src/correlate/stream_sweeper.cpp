@@ -158,9 +158,12 @@ void StreamSweeper::remove_first_range(Stream& stream) {
     record_discard(stream);
   } else if (stream.key.kind == StreamKind::kRtp) {
     const Timestamp last_time = stream.get_last_packet_time(0);
-    if (stream.is_sent) state_.bindings.add_expired_media(verdict.get_call(), stream.key.source, last_time);
+    if (stream.is_sent)
+      state_.bindings.add_expired_media(verdict.get_call(), stream.key.source, stream.key.destination,
+                                        last_time);
     if (stream.is_received)
-      state_.bindings.add_expired_media(verdict.get_call(), stream.key.destination, last_time);
+      state_.bindings.add_expired_media(verdict.get_call(), stream.key.destination, stream.key.source,
+                                        last_time);
   }
   ranges.erase(ranges.begin());
   if (ranges.empty()) state_.streams.remove_stream(stream);

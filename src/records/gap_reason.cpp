@@ -26,6 +26,8 @@ const char* get_gap_reason_name(GapReason reason) {
       return "deleted";
     case GapReason::kExpired:
       return "expired";
+    case GapReason::kIncompleteMessage:
+      return "incomplete_message";
     case GapReason::kIndexRowsLost:
       return "index_rows_lost";
     case GapReason::kLateBinding:

@@ -17,6 +17,7 @@ enum class GapReason : uint8_t {
   kEndMissed,
   kEndOfInput,
   kExpired,
+  kIncompleteMessage,
   kIndexRowsLost,
   kLateBinding,
   kLateCopy,

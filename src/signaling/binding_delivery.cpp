@@ -94,7 +94,7 @@ void start_local_binding(TrackerState& state, Leg& leg, Binding binding) {
   if (binding.is_shared) state.shared_bindings.emplace(binding.local, leg.id, binding.id);
   // Unrelated calls can have equal TCP addresses.
   if (!binding.is_tcp && binding.local.port != 0) link_by_binding(state, leg, binding);
-  binding.identity = leg.get_identity();
+  binding.identity = leg.get_packet_identity();
   binding.call_start = leg.call_start;
   state.output.bindings.push_back(binding);
   leg.local_bindings.push_back(std::move(binding));
@@ -303,7 +303,8 @@ void end_binding(TrackerState& state, Leg& leg, DerivedBinding derived) {
   derived.binding.range.end = state.now;
   // A relay cannot tell the SDP of a provisional response from that of the answer.
   if (leg.has_sip) derived.binding.answer_time = leg.answered_at;
-  derived.binding.is_ended_by_message = leg.has_sip && leg.last_signaling_time == state.now;
+  const bool is_inherited = !leg.previous_calls.empty() && derived.binding.range.start < leg.call_start;
+  derived.binding.is_ended_by_message = leg.has_sip && leg.last_signaling_time == state.now && !is_inherited;
   for (const Delivery& delivery : derived.deliveries) end_delivery(state, leg, derived.binding, delivery);
   // A binding that replaces this one covers its media, and an address that is new gets its owner early in the
   // call.

@@ -1,6 +1,7 @@
 #include "signaling/call_reuse.h"
 
 #include "signaling/call_identity.h"
+#include "signaling/dialogs.h"
 #include "signaling/inherited_dialogs.h"
 #include "signaling/leg_history.h"
 #include "signaling/leg_lifetime.h"
@@ -9,6 +10,8 @@
 
 namespace callcap::signaling {
 namespace {
+
+constexpr Duration kMaxFailoverDelay = 200 * kMillisecond;
 
 // True if an INVITE on `hop` is a late copy from before the answer or the first message of `leg`.
 bool precedes_known_message(const TrackerState& state, const Leg& leg, const Hop& hop) {
@@ -54,8 +57,10 @@ bool is_known_to_continue(const TrackerState& state, const Leg& leg, const SipMe
     return std::ranges::count(leg.callee_tag_hashes, static_cast<uint32_t>(state.make_token_key(tag))) != 0;
   };
   // The HEP copies of one hop can follow all messages of another.
-  return leg.end == 0 || leg.has_open_side() || hop.is_hep_copy || message.to_tag.empty() ||
-         is_known(message.to_tag) || is_known(message.from_tag);
+  return leg.has_open_side() || hop.is_hep_copy || is_known(message.to_tag) || is_known(message.from_tag) ||
+         (message.to_tag.empty() && message.method != SipMethod::kInvite) ||
+         (leg.end == 0 &&
+          std::ranges::count(leg.attempts, get_transaction(state, message), &Attempt::transaction) != 0);
 }
 
 // True if `message` rejects an INVITE of the party that `leg` takes for the callee, and the first message of
@@ -90,11 +95,25 @@ HostId find_continuing_caller(const Leg& leg, const ReuseEvidence& evidence, con
   return has_common_party ? host : kNoNode;
 }
 
-// True if this node knows `leg` without its SIP, and it ended before a call with its id began at
-// `call_start`.
+// True if this node knows `leg` without its SIP, and the nodes that see that have ended all their bindings.
+bool has_sip_ended(const Leg& leg) {
+  return !leg.has_sip && !leg.ended_binding_ids.empty() &&
+         std::ranges::all_of(leg.local_bindings,
+                             [](const Binding& binding) { return binding.sender.empty(); });
+}
+
+// True if such a leg ended before a call with its id began at `call_start`. The capture can lack the deletion
+// of its relay session.
 bool is_superseded(const Leg& leg, Timestamp call_start) {
-  return !leg.has_sip && !leg.is_active() && !leg.ended_binding_ids.empty() &&
-         leg.last_signaling_time < call_start;
+  return has_sip_ended(leg) && leg.last_signaling_time < call_start;
+}
+
+// True if a proxy sends an offer without a callee tag after the end of `leg`. The capture lacks its INVITE.
+bool follows_missed_invite(const TrackerState& state, const Leg& leg) {
+  const auto has_other_side = [](const Attempt& attempt) { return attempt.side != 0; };
+  return leg.has_sip && leg.end != 0 && !leg.has_open_side() &&
+         (leg.end_reason == EndReason::kBye || (leg.is_transit && state.now > leg.end + kOrderingMargin &&
+                                                std::ranges::none_of(leg.attempts, has_other_side)));
 }
 
 // True if an offer without a callee tag is for another call, whose INVITE has yet to arrive as a HEP copy.
@@ -196,7 +215,10 @@ Leg& select_call_of_offer(TrackerState& state, Leg& leg) {
     }
     return restart_leg(state, leg);
   }
-  if (is_superseded(leg, state.now) || (follows_answered_session && may_be_shed))
+  // A failover also ends all bindings, but its offer follows at once.
+  const bool is_session_over = !leg.is_active() || state.now > leg.last_signaling_time + kMaxFailoverDelay;
+  if ((is_superseded(leg, state.now) && is_session_over) || follows_missed_invite(state, leg) ||
+      (follows_answered_session && may_be_shed))
     return restart_leg(state, leg);
   // The session of a call without a BYE is not deleted.
   const bool follows_open_session =
@@ -205,7 +227,7 @@ Leg& select_call_of_offer(TrackerState& state, Leg& leg) {
   // A failover follows the deletion at once.
   const bool follows_failed_session = !leg.has_sip && !leg.has_outside_controller &&
                                       leg.negotiations.empty() && leg.start != 0 &&
-                                      state.now > leg.last_signaling_time + kForkWindow;
+                                      state.now > leg.last_signaling_time + kMaxFailoverDelay;
   if (!follows_answered_session && ((!follows_open_session && !follows_failed_session) || may_be_shed))
     return leg;
   // Until the controller reports, a new call looks like a failover after early media. The session gets its
@@ -214,6 +236,9 @@ Leg& select_call_of_offer(TrackerState& state, Leg& leg) {
   add_previous_call(state, leg);
   if (is_earlier_alias(state, leg, leg.ancestry, state.now - kForkWindow))
     reset_identity(state, leg, state.now);
+  // The bindings from SIP can be those of a call whose BYE is missing. An item of the controller restores the
+  // start of a call that continues.
+  if (follows_failed_session && leg.is_active()) leg.call_start = state.now;
   leg.start = state.now;
   leg.replaces_open_session = !leg.negotiations.empty();
   leg.is_start_missed = false;

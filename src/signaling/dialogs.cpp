@@ -2,6 +2,7 @@
 
 #include "protocol/media_keys.h"
 #include "signaling/encrypted_dialog.h"
+#include "signaling/missing_messages.h"
 #include "signaling/sip_address_moves.h"
 #include "signaling/spiral.h"
 
@@ -111,6 +112,10 @@ class DialogUpdate {
         message_.method == kInvite || message_.method == kCancel || message_.method == kAck;
     Attempt* attempt =
         may_match_attempt && event_.requester == DialogRole::kCaller ? find_attempt() : nullptr;
+    // Only the ACK of a failure has the Via branch of its INVITE.
+    if (message_.method == kAck && !attempt && lacks_final_response(leg_, event_) && open_dialog() &&
+        leg_.answered_at == 0)
+      mark_answered(200);
     acknowledge_dialog();
     if (message_.is_initial_invite()) {
       if (!attempt || attempt->destination != hop_.destination.endpoint ||
@@ -323,7 +328,9 @@ class DialogUpdate {
   // A caller may ignore the 2xx of a second fork, whose dialog then lasts until its ACK timeout.
   void acknowledge_dialog() {
     for (Attempt& attempt : leg_.attempts) {
-      attempt.has_ack |= message_.method == kAck && attempt.answer_tag_hash == event_.tag_hash &&
+      attempt.has_ack |= message_.method == kAck &&
+                         (attempt.answer_tag_hash == event_.tag_hash ||
+                          (attempt.is_pending() && lacks_final_response(leg_, event_))) &&
                          attempt.source_host == hop_.source.host &&
                          attempt.destination_host == hop_.destination.host;
     }
@@ -456,9 +463,13 @@ class DialogUpdate {
     if (leg_.end_reason == EndReason::kNoResponse && leg_.is_start_missed) leg_.end = 0;
     leg_.end_reason = EndReason::kBye;
     // Only the caller may end an early dialog, and other forks then go on.
-    const bool may_lack_answer = event_.requester == DialogRole::kCallee ||
-                                 leg_.start < state_.signaling_loss_end ||
-                                 (leg_.answered_at == 0 && has_address_moved(state_, leg_));
+    const auto has_no_early_dialog = [&](const Attempt& attempt) {
+      return is_pending_on_hop(attempt) && (attempt.has_ack || attempt.status <= 100);
+    };
+    const bool may_lack_answer =
+        event_.requester == DialogRole::kCallee ||
+        (lacks_final_response(leg_, event_) && std::ranges::any_of(leg_.attempts, has_no_early_dialog)) ||
+        leg_.start < state_.signaling_loss_end || (leg_.answered_at == 0 && has_address_moved(state_, leg_));
     if (leg_.answered_at == 0 && leg_.has_pending_attempt() && may_lack_answer) mark_answered(200);
     time_out_attempts(/*is_first_bye=*/true);
   }
@@ -588,6 +599,7 @@ void update_end(TrackerState& state, Leg& leg) {
 
 void update_dialogs(TrackerState& state, Leg& leg, const SipEvent& event) {
   leg.has_srtp_keys |= !find_sdes_keys(event.message.body).empty();
+  detect_missing_messages(state, leg, event);
   DialogUpdate(state, leg, event).apply_message();
   update_end(state, leg);
 }

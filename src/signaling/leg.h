@@ -177,7 +177,9 @@ struct OpenGap {
     kGatewayControl,
     kTurn,
     kMissingCopy,
-    kEncryptedSession
+    kEncryptedSession,
+    kMissingMessage,
+    kUnannouncedPort
   };
 
   Kind kind = Kind::kLimitExceeded;
@@ -334,11 +336,12 @@ struct LegDialogs {
   std::vector<Negotiation> negotiations;
   std::vector<TimeRange> holds;                         // The last has an end of 0 during a hold.
   absl::InlinedVector<uint32_t, 4> sdp_message_hashes;  // Of the latest complete messages with SDP.
+  std::vector<uint32_t> missing_message_keys;           // See missing_messages.h.
 
   void serialize(auto& archive) {
     archive(answered_at, end, conversation_end, last_sdp_time, end_reason, final_status, acknowledgement,
             is_silence_expected, has_srtp_keys, attempts, dialogs, requests, negotiations, holds,
-            sdp_message_hashes);
+            sdp_message_hashes, missing_message_keys);
   }
 };
 

@@ -137,8 +137,11 @@ ReuseEvidence compare_message(const TrackerState& state, const Leg& leg, const S
       .has_invite = message.is_initial_invite(),
       .start = state.now,
       .loss_end = get_loss_end(state, leg)};
-  if (later.has_invite)
+  if (later.has_invite) {
     later.attempts.push_back({hop.source.host, hop.destination.host, state.now - hop.copy_delay});
+  } else if (message.method == kCancel || (message.method == kInvite && !message.is_request())) {
+    later.attempts.push_back({.start = state.now});
+  }
   if (const std::string_view tag = is_from_caller ? message.to_tag : message.from_tag; !tag.empty())
     later.tag_hashes.push_back(state.make_token_key(tag));
   if (const uint64_t key = get_transaction_key(state, message, hop)) later.transaction_keys.push_back(key);

@@ -168,6 +168,12 @@ GapDescription describe_gap(OpenGap::Kind kind) {
       return {GapReason::kEncrypted, "the SIP of the relay session is in neither plain text nor a HEP copy"};
     case OpenGap::Kind::kMissingCopy:
       return {GapReason::kEncrypted, "some SIP messages of a TLS hop have no HEP copy"};
+    case OpenGap::Kind::kMissingMessage:
+      return {GapReason::kIncompleteMessage,
+              "a SIP message that others imply was not captured, which may hide media", true};
+    case OpenGap::Kind::kUnannouncedPort:
+      return {GapReason::kAmbiguous,
+              "the caller's NAT exchanged media with a port that is in no captured SDP"};
     case OpenGap::Kind::kGatewayControl:
       return {GapReason::kUndecodedTraffic, "H.248 messages during the setup may control this call", true};
     case OpenGap::Kind::kLimitExceeded:
@@ -204,6 +210,7 @@ GapDescription describe_gap(OpenGap::Kind kind) {
 // True if the hop that seemed to be encrypted has appeared in plain text.
 bool is_disproved(const TrackerState& state, const Leg& leg, OpenGap::Kind kind) {
   if (kind == OpenGap::Kind::kMissingCopy) return !lacks_copies(leg);
+  if (kind == OpenGap::Kind::kMissingMessage) return leg.missing_message_keys.empty();
   if (kind == OpenGap::Kind::kEncryptedSession)
     return leg.has_sip || !leg.parents.empty() || !leg.children.empty();
   const auto has_child = [&](const auto& predicate) {
@@ -231,7 +238,8 @@ bool is_disproved(const TrackerState& state, const Leg& leg, OpenGap::Kind kind)
 void publish_open_gap(TrackerState& state, const Leg& leg, OpenGap& gap) {
   using enum OpenGap::Kind;
   const bool can_be_disproved = gap.kind == kEncryptedIncomingHop || gap.kind == kEncryptedOutgoingHop ||
-                                gap.kind == kMissingCopy || gap.kind == kEncryptedSession;
+                                gap.kind == kMissingCopy || gap.kind == kMissingMessage ||
+                                gap.kind == kEncryptedSession;
   if (is_disproved(state, leg, gap.kind)) return;
   if (can_be_disproved && gap.key == 0)
     gap.key = state.make_key(state.options.node, leg.id, gap.kind, state.now);

@@ -1,6 +1,8 @@
 #include "signaling/relay_handler.h"
 
 #include "protocol/ng_framing.h"
+#include "records/conversions.h"
+#include "records/gap_reason.h"
 #include "signaling/address_moves.h"
 #include "signaling/bindings.h"
 #include "signaling/call_identity.h"
@@ -34,6 +36,23 @@ bool has_unannounced_port(const TrackerState& state, const Leg& leg, const std::
   return std::ranges::any_of(media, is_unannounced);
 }
 
+// True if `command` names another dialog after the end of `leg`. The capture lacks the SIP of its call.
+bool is_of_unseen_call(const TrackerState& state, const Leg& leg, const RelayMessage& command) {
+  const auto is_known = [&](const std::string& tag) {
+    return std::ranges::count(leg.callee_tag_hashes, static_cast<uint32_t>(state.make_token_key(tag))) != 0;
+  };
+  return leg.has_sip && leg.end_reason == EndReason::kBye && leg.end != 0 && !leg.is_started_by_copy &&
+         !command.media.empty() && !command.to_tag.empty() && !is_known(command.to_tag) &&
+         !is_known(command.from_tag);
+}
+
+// Gives each call on this node a gap for the present packet.
+void report_withheld_message(TrackerState& state) {
+  pb::Loss& loss = state.output.losses.emplace_back();
+  *loss.mutable_range() = to_proto(TimeRange{state.now, state.now + 1});
+  loss.set_reason(get_gap_reason_name(GapReason::kIncompleteMessage));
+}
+
 }  // namespace
 
 std::optional<MessageOwner> RelayHandler::handle_datagram(const ControlDatagram& datagram, const Hop& hop) {
@@ -49,6 +68,9 @@ std::optional<MessageOwner> RelayHandler::handle_datagram(const ControlDatagram&
   if (!transaction) {
     if (hop.is_egress && hop.has_floating_local_end() && (message || parse_rtpproxy_reply(datagram.body)))
       report_unmatched_reply(state_, hop.source.endpoint.address);
+    if (has_cookie && (message ? datagram.body.find("6:result4:pong") == std::string_view::npos
+                               : parse_rtpproxy_reply(datagram.body).has_value()))
+      report_missing_command(hop, /*is_ng=*/message.has_value());
     return message && has_cookie ? std::optional(MessageOwner{}) : std::nullopt;
   }
   if (!has_cookie && (transaction->has_reply || state_.now < transaction->ambiguity_end ||
@@ -57,11 +79,13 @@ std::optional<MessageOwner> RelayHandler::handle_datagram(const ControlDatagram&
     report_ambiguous_reply(*transaction);
     return MessageOwner{};
   }
+  if (transaction->is_withheld) report_withheld_message(state_);
   if (transaction->is_rtpproxy) message = parse_rtpproxy_reply(datagram.body);
   if (!message) ++state_.statistics.malformed_packet_count;
   Leg* leg = state_.legs.find_leg(transaction->leg);
   const PreviousCall* previous = find_transaction_call(leg, key);
   if (message && !std::exchange(transaction->has_reply, true) && leg && !previous) {
+    add_control_hop(hop);
     for (const PendingOffer& offer : transaction->pending_offers) {
       RelaySession(state_, *leg, hop.get_reverse())
           .bind_undisclosed_ports(offer, parse_ng_statistics(datagram.body));
@@ -109,6 +133,12 @@ std::optional<MessageOwner> RelayHandler::handle_command(const ControlDatagram& 
     if (previous->keys.size() < kMaxPreviousCallKeyCount) previous->keys.push_back(key);
     return make_owner(leg, previous);
   }
+  if (is_of_unseen_call(state_, *leg, command)) {
+    transaction.leg = {};
+    transaction.is_withheld = true;
+    report_withheld_message(state_);
+    return MessageOwner{};
+  }
   apply_command(*leg, command, hop, transaction);
   return make_owner(leg);
 }
@@ -135,6 +165,28 @@ void RelayHandler::report_missing_replies(Timestamp time) {
       report_missing_reply(state_, transaction->leg, command.address, command.time);
     return true;
   });
+}
+
+uint64_t RelayHandler::make_control_hop_key(const Hop& reply_hop) const {
+  return state_.make_key(reply_hop.source.endpoint, reply_hop.destination.host);
+}
+
+void RelayHandler::add_control_hop(const Hop& reply_hop) {
+  const uint64_t key = make_control_hop_key(reply_hop);
+  const auto next = std::ranges::lower_bound(control_hops_, key);
+  if ((next == control_hops_.end() || *next != key) && control_hops_.size() < kMaxControlHopCount)
+    control_hops_.insert(next, key);
+}
+
+void RelayHandler::report_missing_command(const Hop& hop, bool is_ng) {
+  // Any host can send a datagram with the form of a reply.
+  const bool is_control_hop = std::ranges::binary_search(control_hops_, make_control_hop_key(hop)) ||
+                              (is_ng && (state_.topology->get_sites().empty() ||
+                                         (hop.source.node != kNoNode && hop.destination.node != kNoNode)));
+  if (!is_control_hop || hop.source.is_floating || hop.destination.is_floating ||
+      state_.now < std::max(state_.signaling_loss_end, state_.options.state_start) + kTransactionLifetime)
+    return;
+  report_withheld_message(state_);
 }
 
 void RelayHandler::report_ambiguous_reply(const Transaction& transaction) {

@@ -22,7 +22,7 @@ class RelayHandler {
 
   size_t get_transaction_count() const { return transactions_.size(); }
 
-  void serialize(auto& archive) { archive(transactions_, floating_commands_); }
+  void serialize(auto& archive) { archive(transactions_, floating_commands_, control_hops_); }
 
  private:
   struct Transaction {
@@ -34,6 +34,7 @@ class RelayHandler {
     bool is_rtpproxy = false;
     uint8_t media_index = 0;
     bool has_reply = false;
+    bool is_withheld = false;  // Its call is unknown.
     Timestamp time = 0;
     // Without a cookie, a reply before this time may be that of an earlier command on the connection.
     Timestamp ambiguity_end = 0;
@@ -42,7 +43,7 @@ class RelayHandler {
 
     void serialize(auto& archive) {
       archive(leg, command_hash, fork, operation, sender, is_rtpproxy, media_index, has_reply, time,
-              ambiguity_end, pending_offers);
+              ambiguity_end, pending_offers, is_withheld);
     }
   };
 
@@ -59,6 +60,10 @@ class RelayHandler {
                                              const Hop& hop, bool is_rtpproxy);
   // Returns the key of the transaction that a reply answers, if there is one.
   uint64_t find_transaction_key(std::string_view cookie, const Hop& hop);
+  // Reports a loss for a reply on `hop` whose command was not captured. It can be of any call.
+  void report_missing_command(const Hop& hop, bool is_ng);
+  void add_control_hop(const Hop& reply_hop);
+  uint64_t make_control_hop_key(const Hop& reply_hop) const;
   // Publishes the gap for the reply of `transaction`, which will be withheld.
   void report_ambiguous_reply(const Transaction& transaction);
   // Returns null unless the transaction with `key`, which must exist, is of a previous call of `leg`.
@@ -77,11 +82,14 @@ class RelayHandler {
 
   // Controllers retransmit a command for about 5 seconds.
   static constexpr Duration kTransactionLifetime = 10 * kSecond;
+  static constexpr size_t kMaxControlHopCount = 4096;
 
   TrackerState& state_;
   SharedGaps& shared_gaps_;
   ExpiringMap<Transaction> transactions_{kTransactionLifetime, kMaxControlTransactionCount};
   std::vector<FloatingCommand> floating_commands_;
+  std::vector<uint64_t>
+      control_hops_;  // Sorted keys of the controllers and relays that have had a transaction of a call.
 };
 
 }  // namespace callcap::signaling

@@ -44,7 +44,8 @@ struct UnboundStream {
   Endpoint local;
   Endpoint remote;
   Timestamp start = 0;
-  LegId port_holder;  // See pb::UnboundStream.
+  LegId port_holder;               // See pb::UnboundStream.
+  bool has_ended_binding = false;  // Another call has just had the port. Only for streams of this node.
 
   void serialize(auto& archive) { archive(node, local, remote, start, port_holder); }
 };

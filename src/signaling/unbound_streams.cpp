@@ -77,17 +77,30 @@ std::vector<DiscoveredAddress> match_unbound_streams(TrackerState& state,
   absl::flat_hash_map<std::pair<uint16_t, IpAddress>, std::vector<const UnboundStream*>>
       streams_by_port_and_host;
   absl::flat_hash_map<Endpoint, std::vector<const UnboundStream*>> second_streams_by_source;
+  absl::flat_hash_map<IpAddress, std::vector<const UnboundStream*>> local_streams_by_host;
   for (const UnboundStream* stream : list_unexplained_streams(state, streams)) {
-    if (stream->port_holder == LegId{})
+    if (stream->port_holder != LegId{}) continue;
+    if (!stream->has_ended_binding)
       streams_by_port_and_host[{stream->local.port, stream->remote.address}].push_back(stream);
+    if (stream->node == state.options.node) local_streams_by_host[stream->remote.address].push_back(stream);
   }
   for (const UnboundStream& stream : streams) {
     if (stream.port_holder != LegId{}) second_streams_by_source[stream.remote].push_back(&stream);
   }
 
   std::vector<DiscoveredAddress> discovered;
+  // A caller behind a NAT learns the port from an answer, so the capture lacks that.
+  const auto match_offer = [&](Leg& leg, const SdpBinding& binding) {
+    const auto entry = local_streams_by_host.find(binding.signaling_address);
+    if (entry == local_streams_by_host.end() || binding.peer.address == binding.signaling_address) return;
+    for (const UnboundStream* stream : entry->second) {
+      if (binding.range.contains(stream->start))
+        state.open_gap(leg, OpenGap::Kind::kUnannouncedPort, stream->start - kSecond);
+    }
+  };
   const auto match_binding = [&](Leg& leg, const DerivedBinding& derived) {
     const SdpBinding& binding = derived.binding;
+    if (binding.local.port == 0) return match_offer(leg, binding);
     if (!derived.deliveries.empty()) return;
     for (const IpAddress& host : {binding.peer.address, binding.signaling_address}) {
       const auto entry = streams_by_port_and_host.find({binding.local.port, host});

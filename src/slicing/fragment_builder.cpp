@@ -26,7 +26,9 @@ pb::Record make_fragment_record(const FragmentOptions& options, int64_t slice,
     fact.set_last_packet_offset(std::max(fact.last_packet_offset(), last_offset));
     if (!is_message_track(track)) fact.set_last_media_offset(std::max(fact.last_media_offset(), last_offset));
   }
-  record.set_time(get_slice_start(slice) + fact.first_packet_offset());
+  // Media can precede the first captured message of its call, when the previous one still has the LegId.
+  record.set_time(
+      std::max(get_slice_start(slice) + fact.first_packet_offset(), builder.call.get_fragment_start()));
   fact.set_call_age_milliseconds(std::max<Duration>(0, record.time() - builder.call.time) / kMillisecond);
   for (const uint64_t key : builder.resolved_gap_keys) fact.add_resolved_gap_keys(key);
   for (const pb::FragmentRecord::PacketRun& run : builder.partial_runs) {
@@ -84,7 +86,7 @@ FragmentBuilder& FragmentSet::get_builder(const CallReference& call) {
   auto& builders = builders_by_leg_[call.leg];
   for (FragmentBuilder* builder : builders) {
     const Timestamp time = std::min(builder->call.time, call.time);
-    const Timestamp call_start = std::max(builder->call.call_start, call.call_start);
+    const Timestamp call_start = std::max(builder->call.get_fragment_start(), call.get_fragment_start());
     if (time < call_start) continue;
     builder->call.time = time;
     builder->call.call_start = call_start;

@@ -1,132 +1,112 @@
-"""Seeded property test: an input that lacks packets gives no packet another owner, and no silent loss."""
+"""Seeded property test: an input that lacks packets, and reports no loss, merges no calls, gives no packet
+another owner, and has no loss outside the gaps."""
 
 import json
 import os
-import random
-from collections import defaultdict
 
 import pytest
-from labelled_capture import CALLEE, CALLER, SERVER, Dialog, LabelledCapture
+from labelled_capture import CALLER, SERVER, Dialog, LabelledCapture
+from lossy_calls import (
+    draw_direction_filter,
+    draw_interval_filter,
+    draw_message_filter,
+    draw_packet_filter,
+    get_flow,
+    is_rtp,
+    make_lossy_capture,
+)
 from test_split_cases import EXPECTED_FAILURE, LabelledInput, parse_frame_ranges, split_manifests
 
-SEED_COUNT = int(os.environ.get("CALLCAP_SEED_COUNT", 20))
-CALL_COUNT = 6
+SEED_COUNT = int(os.environ.get("CALLCAP_SEED_COUNT", 10))
+ETHERNET_HEADER_SIZE = 14
+FILTERS = {"messages": draw_message_filter, "packets": draw_packet_filter,
+           "directions": draw_direction_filter, "intervals": draw_interval_filter}
+# Those with the default seeds, and one of each other kind. See journal/unreported-losses.md.
+OPEN_FAILURES = {("relay", "reused", "messages", 8), ("relay", "reused", "packets", 3),
+                 ("relay", "reused", "packets", 4), ("relay", "unique", "messages", 56),
+                 ("server", "reused", "intervals", 28)}
 
 
-def make_calls(generator):
-    """Consecutive calls on two ports of a server. The parties reuse sockets, and some are behind a NAT."""
-    capture, free_times = LabelledCapture(), [0, 0.4]
-    for number in range(CALL_COUNT):
-        name, port_index = f"call{number}", generator.randrange(2)
-        start = free_times[port_index] + generator.choice([0.3, 1.5, 12])
-        answer = start + generator.choice([0.1, 2])
-        end = free_times[port_index] = answer + generator.choice([1, 4, 13])
-        host = generator.choice([CALLER, CALLEE])
-        local = SERVER, 30000 + 2 * port_index
-        remote = host, 4000 + 4 * port_index + 2 * generator.randrange(2)
-        announced = generator.choice([remote, remote, (f"192.168.1.{2 + number}", 5000)])
-        step = generator.choice([1, -1])
-        dialog = Dialog(capture, name, *(host, SERVER)[::step], to_number=f"4420794600{number:02}")
-        offer, answer_media = (announced, local)[::step]
-        dialog.send_invite(start, offer)
-        dialog.send_answer(answer, answer_media)
-        capture.send_audio(name, answer + 0.05, end, remote, local)
-        dialog.send_bye(end, is_from_callee=generator.random() < 0.5)
-    return capture
+def is_undecidable(manifest, has_own_flow):
+    """A call without a captured end continues on its own addresses, or a call without a captured setup has
+    them. See journal/unreported-losses.md."""
+    return (has_own_flow and manifest["end_reason"] not in ("bye", "rejected")
+            and any(stream["is_attributed_by_address"] for stream in manifest["streams"]))
 
 
-def is_sip(frame):
-    return b"SIP/2.0" in frame
-
-
-def remove_messages(frames, generator):
-    return [item for item in frames if not is_sip(item[1]) or generator.random() > 0.2]
-
-
-def remove_messages_without_sdp(frames, generator):
-    return [item for item in frames if not is_sip(item[1]) or b"v=0" in item[1] or generator.random() > 0.5]
-
-
-def remove_offers(frames, generator):
-    return [item for item in frames if b"INVITE sip:" not in item[1] or generator.random() > 0.3]
-
-
-def remove_media(frames, generator):
-    """Removes single packets, and one direction of two calls."""
-    directions = {(f"call{generator.randrange(CALL_COUNT)}", generator.random() < 0.5) for _ in range(2)}
-    server_address = bytes(map(int, SERVER.split(".")))
-
-    def is_kept(frame, call):
-        return generator.random() > 0.3 and (call, frame[12:16] == server_address) not in directions
-
-    return [item for item in frames if is_sip(item[1]) or is_kept(*item[1:])]
-
-
-def remove_interval(frames, generator):
-    start = generator.uniform(0, max(time for time, _, _ in frames))
-    end = start + generator.choice([0.5, 3, 15])
-    return [item for item in frames if not start <= item[0] < end]
-
-
-def find_violations(directory):
+def find_violations(directory, flows=()):
     labelled_input = LabelledInput(directory)
-    dumps_by_call_id = defaultdict(list)
-    for manifest in split_manifests(labelled_input.path, directory / "calls"):
-        for call_id in manifest["call_ids"]:
-            dumps_by_call_id[call_id].append(labelled_input.label_dump(manifest, directory / "calls"))
-    assert dumps_by_call_id
-    for call in json.loads((directory / "expected.json").read_text())["calls"]:
-        [call_id], expected = call["call_ids"], set(parse_frame_ranges(call["packets"]))
-        dumps = dumps_by_call_id[call_id]
-        found = {frame_id for dump in dumps for frame_id in dump.frame_ids}
-        gaps = [gap for dump in dumps for gap in dump.manifest["gaps"]]
-        if found - expected:
-            yield f"{call['name']} has {len(found - expected)} foreign packets"
-        # A call without any message has no manifest that could hold a gap.
-        has_message = any(is_sip(labelled_input.packets[frame_id].frame) for frame_id in expected)
-        lost = [frame_id for frame_id in expected - found if not labelled_input.is_inside_gap(frame_id, gaps)]
-        if lost and has_message:
-            yield f"{call['name']} lacks {len(lost)} packets outside its gaps"
+    owners = {frame_id: call["name"]
+              for call in json.loads((directory / "expected.json").read_text())["calls"]
+              for frame_id in parse_frame_ranges(call["packets"])}
+    manifests = split_manifests(labelled_input.path, directory / "calls")
+    assert manifests
+    for manifest in manifests:
+        packets = {frame_id: labelled_input.packets[frame_id].frame[ETHERNET_HEADER_SIZE:]
+                   for frame_id in labelled_input.label_dump(manifest, directory / "calls").frame_ids}
+        if not packets:
+            continue
+        name = owners[min(packets, key=lambda frame_id: is_rtp(packets[frame_id]))]
+        foreign = [frame_id for frame_id, packet in packets.items() if owners[frame_id] != name
+                   and not is_undecidable(manifest, is_rtp(packet) and (name, get_flow(packet)) in flows)]
+        lost = [frame_id for frame_id, owner in owners.items() if owner == name and frame_id not in packets
+                and not labelled_input.is_inside_gap(frame_id, manifest["gaps"])]
+        if foreign:
+            yield f"{name} has {len(foreign)} packets of {owners[foreign[0]]}, such as {foreign[0]}"
+        if lost:
+            yield f"{name} lacks {len(lost)} packets outside its gaps, such as {lost[0]}"
 
 
-def check_removal(directory, seed, remove_packets):
-    generator = random.Random(seed)
-    capture = make_calls(generator)
-    capture.frames[SERVER] = remove_packets(capture.frames[SERVER], generator)
-    capture.write_case(directory, allow_gaps=True)
-    assert list(find_violations(directory)) == []
+def list_cases():
+    cases = {(layout, identifiers, removal, seed) for layout in ("server", "relay")
+             for identifiers in ("unique", "reused") for removal in FILTERS for seed in range(SEED_COUNT)}
+    return [pytest.param(*case, marks=[EXPECTED_FAILURE] * (case in OPEN_FAILURES))
+            for case in sorted(cases.union(OPEN_FAILURES))]
 
 
-@pytest.mark.parametrize("remove_packets", [remove_messages_without_sdp, remove_offers, remove_media])
-@pytest.mark.parametrize("seed", range(SEED_COUNT))
-def test_removal_gives_no_foreign_packet_or_silent_loss(tmp_path, seed, remove_packets):
-    check_removal(tmp_path, seed, remove_packets)
+@pytest.mark.parametrize(("layout", "identifiers", "removal", "seed"), list_cases())
+def test_removal_gives_no_foreign_packet_or_silent_loss(tmp_path, layout, identifiers, removal, seed):
+    capture, flows = make_lossy_capture(seed, layout == "relay", identifiers == "reused", FILTERS[removal])
+    capture.write_case(tmp_path, allow_gaps=True)
+    assert list(find_violations(tmp_path, flows)) == []
 
 
-@pytest.mark.parametrize("seed", [28, 31, 59])
-def test_call_without_a_captured_bye_gets_no_packets_of_later_calls(tmp_path, seed):
-    check_removal(tmp_path, seed, remove_messages)
+@pytest.mark.parametrize("has_relay", [False, True])
+@pytest.mark.parametrize("seed", range(4))
+def test_complete_input_is_exact(tmp_path, seed, has_relay):
+    capture, _ = make_lossy_capture(seed, has_relay, seed % 2 == 1, lambda *_: lambda _: True)
+    capture.write_case(tmp_path, allow_gaps=False)
+    assert list(find_violations(tmp_path)) == []
+    manifests = [json.loads(path.read_text()) for path in (tmp_path / "calls").glob("*.json")]
+    assert [manifest["gaps"] for manifest in manifests] == [[]] * len(capture.call_ids)
 
 
-@EXPECTED_FAILURE
-@pytest.mark.parametrize(
-    ("seed", "remove_packets"), [(1, remove_messages), (24, remove_messages), (53, remove_interval)]
-)
-def test_call_without_a_captured_answer_has_a_gap_and_no_foreign_packet(tmp_path, seed, remove_packets):
-    check_removal(tmp_path, seed, remove_packets)
+def send_call(dialog, start, offer, answer, *path):
+    dialog.send_invite(start, offer)
+    dialog.send_answer(start + 0.1, answer)
+    dialog.capture.send_audio(dialog.call, start + 0.15, start + 4, *path)
+    dialog.send_bye(start + 4)
 
 
-@EXPECTED_FAILURE
-def test_call_without_a_captured_invite_stays_out_of_the_previous_one(tmp_path):
+@pytest.mark.parametrize("omitted_messages", [
+    [("INVITE", 200)], [("INVITE", 200), ("ACK", 0)], [("INVITE", 0), ("INVITE", 100)]])
+@pytest.mark.parametrize("is_incoming", [False, True])
+def test_call_behind_a_nat_without_one_sdp_stays_separate(tmp_path, is_incoming, omitted_messages):
     capture, remote, local = LabelledCapture(), (CALLER, 4000), (SERVER, 30000)
-    first = Dialog(capture, "first", CALLER, SERVER)
-    first.send_invite(0, remote)
-    first.send_answer(1, local)
-    capture.send_audio("first", 1.05, 5, remote, local)
-    first.send_bye(5)
-    second = Dialog(capture, "second", SERVER, CALLER, omitted_messages=(("INVITE", 0), ("INVITE", 100)))
-    second.send_answer(5.4, ("192.168.1.2", 5000))
-    capture.send_audio("second", 5.45, 9, remote, local)
-    second.send_bye(9)
+    step = 1 if is_incoming else -1
+    send_call(Dialog(capture, "first", CALLER, SERVER), 0, remote, local, remote, local)
+    second = Dialog(capture, "second", *(CALLER, SERVER)[::step], omitted_messages=omitted_messages)
+    send_call(second, 4.3, *(("192.168.1.2", 5000), local)[::step], remote, local)
+    send_call(Dialog(capture, "third", CALLER, SERVER), 8.6, ("192.168.1.2", 5000), local, remote, local)
     capture.write_case(tmp_path, allow_gaps=True)
     assert list(find_violations(tmp_path)) == []
+
+
+def test_bye_in_an_early_dialog_gives_no_gap(tmp_path):
+    dialog = Dialog(LabelledCapture(), "call", CALLER, SERVER)
+    dialog.send_invite(0, (CALLER, 4000))
+    dialog.send_message(1, "INVITE", 180)
+    dialog.send_bye(2)
+    dialog.send_message(5, "INVITE", 487)
+    dialog.send_message(5.01, "ACK")
+    dialog.capture.assert_dumps(tmp_path)

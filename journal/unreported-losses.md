@@ -1,0 +1,42 @@
+# Captures that lack packets and report no loss
+
+A switch can drop packets before its mirror port, and a capture file can be filtered. Several rules took "no loss is reported" for "no message is missing".
+`test_split_removed_packets.py` sends six calls over two ports, with a server or a proxy and a relay, with unique or constant identifiers. It then removes
+up to 70% of the messages or packets, all that a host sends, or up to three intervals. Of the first 320 inputs, 136 failed, counting the undecidable ones below.
+
+## Causes
+
+| Result | Cause | Now |
+|---|---|---|
+| Media is lost without a gap, and an offer outlives its BYE | The 2xx is missing, and nothing noticed | A response implies its request, and an ACK or BYE the final response. The leg has a gap until that message arrives. Such an ACK or BYE also counts as the answer |
+| Two calls are one | Any message joined an open call, because "its INVITE would have been captured" | It needs a common transaction or tag, or the numbers of a pending attempt |
+| Two calls are one | An INVITE during a pending one was a fork | Not if the same sender calls another number over 0.5 s later |
+| A relay's reply is in no dump and no gap | Its command is missing, and only that names the call | A loss of that instant on that node |
+| The next call's relay commands join the previous one | The INVITE, or the relay's `delete`, is missing | An offer after the BYE starts an instance. So does the controller's next call once it has ended all bindings |
+| A call without a captured BYE takes the next one's media | Any stream of its party's host was its own | A new sender on new addresses, after the call's media has stopped, waits for a later message of the call |
+| A call that has just ended takes the next one's media | A stream may start within 2 s after the end | Not in both directions: the party that ended the call knows that |
+| Early media behind a NAT is lost without a gap | Its only SDP is missing | An unbound stream with the host of such an offer gives a gap |
+| A fragment is in the previous call | It had the time of its first packet, or spanned two relay sessions | Its time is not before its call, and it ends with a session |
+
+## What failed
+
+- Treating every implied message as a signaling loss of the node was rejected by reasoning. At 1,500 calls/s and 0.01% loss, the evidence coverage would have a hole every 2 s.
+- Treating each further relay session as another call in attribution withheld the early media of a failover in a recorded carrier call. Only a pause of 0.2 s with open bindings from SIP does that now.
+- Separating a relay session 0.2 s after its call's end in the index, instead of 2 s, fixed 2 seeds of 300.
+- A duplicate that a proxy sends to a collector is an INVITE without a response on its hop. The response of another hop with its Via branch now counts.
+
+## What no capture decides
+
+Bracketed messages are missing.
+
+| One execution | The other | Answer |
+|---|---|---|
+| A call's parties restart their streams, and it has no BYE | [BYE], [the next call's setup], its media on the same addresses | The first call. Its end is not `bye`, and the streams have `is_attributed_by_address` |
+| A party starts a stream before it learns of the BYE | BYE, [the next call's setup], one direction of its media within 0.5 s | The first call, with `is_attributed_by_address` |
+| INVITE, [200], ACK | INVITE, [486, ACK, INVITE with equal identifiers and numbers, 200], ACK | One call, with a gap for the missing response |
+| An INVITE without a response | INVITE, [all further messages], media on other addresses | No gap for that media |
+
+## What remains
+
+Of 1,600 inputs (seeds 0 to 99), 39 still fail: 3 with unique identifiers, and 36 in which a device repeats its Call-ID and From tag. Each lacks several
+messages of two consecutive calls. Most are a relay session that the index gives to the previous call, because it starts under 2 s after that call's last message or offer.
