@@ -18,6 +18,9 @@ A writer that loses the race assesses again only if the schedule has a node on w
 not starve it. `status --safe-to-stop` reserves nothing: a query that did would let any reader block a rollout, and would give "yes, no, no" for three index nodes
 of a healthy cluster.
 
+The first live test stopped a node at once after `start`, and another API node raised `node_down`, because its view followed etcd 0.2 s later. In a burst
+that lag reaches 10 s. `start` now returns only once the other API nodes report the new epoch.
+
 ## Segments
 
 The first idea was to count unavailable failure domains against the parity. With eight nodes down in eight domains that refuses everything, although

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "api/monitoring.h"
 #include "cluster/maintenance.h"
 
 namespace callcap {
@@ -11,6 +12,38 @@ constexpr size_t kMaxWaitingCount = 64;
 // Exceeds the time by which the view of a large cluster can lag behind etcd.
 constexpr Duration kConflictTimeout = 30 * kSecond;
 constexpr Duration kConflictRetryDelay = 200 * kMillisecond;
+// With more API nodes, only the index nodes are awaited.
+constexpr int kMaxAwaitedNodeCount = 32;
+constexpr Duration kEpochPollInterval = 100 * kMillisecond;
+constexpr Duration kPropagationTimeout = 15 * kSecond;
+
+// Returns false if `node` does not answer or cannot follow etcd.
+Task<bool> wait_for_epoch(NodeContext& context, std::string node, uint64_t epoch) {
+  const Timestamp deadline = context.loop.get_monotonic_time() + kPropagationTimeout;
+  for (Duration delay = kEpochPollInterval; context.loop.get_monotonic_time() < deadline;
+       delay += delay / 2) {
+    const StatusOr<pb::NodeStatus> status = co_await request_node_status(context, node);
+    if (!status.ok() || std::ranges::count(status->alerts(), "etcd_unreachable", &pb::Alert::kind) > 0) break;
+    const auto metric = std::ranges::find(status->metrics(), kMaintenanceEpochMetric, &pb::Metric::name);
+    if (metric == status->metrics().end() || metric->value() >= static_cast<double>(epoch)) co_return true;
+    co_await sleep_for(context.loop, delay);
+  }
+  co_return false;
+}
+
+Task<> wait_for_propagation(NodeContext& context) {
+  const std::shared_ptr<const ClusterView> view = context.membership.get_view();
+  const auto has_api = [](const pb::NodeInfo& node) {
+    return !node.lacks_api() && !node.is_decommissioned();
+  };
+  const bool awaits_all = std::ranges::count_if(view->get_nodes(), has_api) <= kMaxAwaitedNodeCount;
+  std::vector<Task<bool>> waits;
+  for (const pb::NodeInfo& node : view->get_nodes()) {
+    if (has_api(node) && (awaits_all || node.is_index()) && !context.peers.is_suspected(node.name()))
+      waits.push_back(wait_for_epoch(context, node.name(), view->get_state().maintenance().epoch()));
+  }
+  co_await wait_for_all(context.loop, std::move(waits));
+}
 
 // True if the assessment of `node` relied on no node that is in maintenance in `view`.
 bool is_assessment_current(const StopAssessment& assessment, const std::string& node, const ClusterView& view,
@@ -43,7 +76,9 @@ Task<StatusOr<StopAssessment>> MaintenancePlanner::assess_node(std::string node)
 }
 
 Task<StatusOr<MaintenanceDecision>> MaintenancePlanner::start_maintenance(MaintenanceRequest request) {
-  return run_exclusively(decide_request(std::move(request)));
+  StatusOr<MaintenanceDecision> decision = co_await run_exclusively(decide_request(std::move(request)));
+  if (decision.ok() && decision->window) co_await wait_for_propagation(context_);
+  co_return decision;
 }
 
 Task<StatusOr<MaintenanceDecision>> MaintenancePlanner::decide_request(MaintenanceRequest request) {

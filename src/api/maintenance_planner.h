@@ -5,6 +5,8 @@
 
 namespace callcap {
 
+inline constexpr char kMaintenanceEpochMetric[] = "maintenance_epoch";
+
 struct MaintenanceRequest {
   std::string node;
   Duration duration = 0;
@@ -28,6 +30,7 @@ class MaintenancePlanner {
       : context_(context), etcd_(std::move(etcd)), turn_ended_(context.loop) {}
 
   Task<StatusOr<StopAssessment>> assess_node(std::string node);
+  // Returns once the other API nodes that answer know the window, so that a client may turn to any of them.
   Task<StatusOr<MaintenanceDecision>> start_maintenance(MaintenanceRequest request);
   // Succeeds also if `node` is not in maintenance.
   Task<Status> end_maintenance(std::string node);

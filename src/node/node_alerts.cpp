@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "api/maintenance_planner.h"
 #include "cluster/shared_settings.h"
 
 namespace callcap {
@@ -44,6 +45,8 @@ void check_addresses(const pb::NodeInfo& local_node, const ClusterView& view, pb
 void raise_node_alerts(const NodeContext& context, pb::NodeStatus& status) {
   const std::shared_ptr<const ClusterView> view = context.membership.get_view();
   const pb::NodeInfo& node = *view->find_node(context.name);
+  add_metric(status, kMaintenanceEpochMetric, "Changes of the maintenance schedule that this node has seen.",
+             static_cast<double>(view->get_state().maintenance().epoch()));
   check_expiry_delay(context, status);
   check_addresses(node, *view, status);
   check_retention(node, *view, status);

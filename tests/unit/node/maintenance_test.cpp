@@ -1,3 +1,5 @@
+#include "cluster/maintenance.h"
+
 #include <ranges>
 
 #include "api/maintenance_planner.h"
@@ -190,6 +192,21 @@ TEST_F(MaintenanceTest, MachineWithAnEtcdMemberIsUnsafeWhileAnotherMemberIsDown)
   is_member_down = false;
   ASSERT_TRUE(start_maintenance("index1"));
   EXPECT_THAT(list_risks("gateway"), Contains(HasSubstr("also unavailable: https://index1.example.com")));
+}
+
+TEST_F(MaintenanceTest, StartReturnsOnlyOnceTheOtherApiNodesKnowTheWindow) {
+  cluster->set_etcd_machine("gateway");
+  get_node("index2").get_context().membership.get_view();
+  cluster->set_link_blocked("index2", "gateway", true);
+  const auto decision =
+      start_task(get_node("index3").get_context().loop,
+                 get_planner("index3").start_maintenance({"index1", kHour, "", /*is_forced=*/true}));
+  cluster->run_for(3 * kSecond);
+  EXPECT_TRUE(is_in_maintenance(get_node("index3").get_context(), "index1"));
+  EXPECT_FALSE(decision.is_ready());
+  cluster->set_link_blocked("index2", "gateway", false);
+  cluster->run_for(3 * kSecond);
+  EXPECT_TRUE(decision.is_ready());
 }
 
 TEST_F(MaintenanceTest, NothingIsSafeWithoutEtcd) {
