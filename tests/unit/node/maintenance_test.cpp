@@ -132,6 +132,26 @@ TEST_F(MaintenanceTest, StoreNodesStopTogetherOnlyWhileEverySegmentIsReadable) {
   EXPECT_TRUE(can_read_call("call"));
 }
 
+TEST_F(MaintenanceTest, ReadyNodeWithAnEmptiedDiskDoesNotCountAsAHolder) {
+  add_store_nodes(8);
+  send_call("call");
+  cluster->run_for(60 * kSecond);
+  const pb::Segment segment = list_segments().at(0).segment;
+  std::vector<std::string> holders;
+  std::ranges::copy_if(segment.holders(), std::back_inserter(holders),
+                       [](const std::string& name) { return name.starts_with("store"); });
+  const size_t parity_count = get_parity_count(segment);
+  for (size_t index = 2; index <= parity_count; ++index) ASSERT_TRUE(start_maintenance(holders.at(index)));
+  ASSERT_THAT(list_risks(holders[1]), IsEmpty());
+  SimulatedNode& emptied = get_node(holders[0]);
+  emptied.lose_power();
+  emptied.get_disk().restore_snapshot({});
+  emptied.start_process();
+  cluster->run_for(2 * kSecond);
+  ASSERT_TRUE(get_roles(holders[0]).get_status().is_ready());
+  EXPECT_THAT(list_risks(holders[1]), Contains(HasSubstr(holders[0])));
+}
+
 TEST_F(MaintenanceTest, RestartsRackByRackWhileAnotherNodeIsDown) {
   std::map<std::string, std::vector<std::string>> racks;
   for (int number = 0; number < 24; ++number) {
