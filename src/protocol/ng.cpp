@@ -27,6 +27,8 @@ class NgMessageBuilder {
       message_.from_tag = value;
     } else if (is_name(key, "to-tag")) {
       message_.to_tag = value;
+    } else if (is_name(key, "to-call-id")) {
+      message_.to_call_id = value;
     } else if (is_name(key, "via-branch")) {
       message_.via_branch = value;
     } else if (is_name(key, "sdp")) {

@@ -32,6 +32,7 @@ struct RelayMessage {
   std::string call_id;
   std::string from_tag;  // The party that made the offer.
   std::string to_tag;
+  std::string to_call_id;  // In a `connect` of two calls: that of the party with `to_tag`.
   std::string via_branch;  // Distinguishes forks that have no tag yet.
   // A command has the addresses of a party, and its reply those of the relay that replace them.
   std::vector<SdpMedia> media;

@@ -17,6 +17,8 @@
 namespace callcap::signaling {
 namespace {
 
+constexpr char kConnectEvidence[] = "relay_connect";
+
 // The relay reports its own control, unless it is outside the fabric.
 bool reports_events(const Hop& hop) { return !hop.destination.is_other_node(); }
 
@@ -51,6 +53,18 @@ void report_withheld_message(TrackerState& state) {
   pb::Loss& loss = state.output.losses.emplace_back();
   *loss.mutable_range() = to_proto(TimeRange{state.now, state.now + 1});
   loss.set_reason(get_gap_reason_name(GapReason::kIncompleteMessage));
+}
+
+// The relay has made one call of two, and the later one joins the earlier.
+void link_connected_legs(TrackerState& state, const Leg& first, const Leg& second) {
+  if (first.ancestry.root == second.ancestry.root) return;
+  Leg* parent = state.legs.find_leg(first.ancestry.root);
+  Leg* child = state.legs.find_leg(second.ancestry.root);
+  if (!child || (parent && child->call_start < parent->call_start)) std::swap(parent, child);
+  if (!child) return publish_link(state, first, second, pb::LinkRecord::RELATED, kConnectEvidence);
+  if (!parent) parent = state.legs.find_leg(child->id == first.ancestry.root ? second.id : first.id);
+  link_legs(state, *child, *parent, kConnectEvidence);
+  for (Leg* leg : {child, parent}) commit_leg(state, *leg);
 }
 
 }  // namespace
@@ -139,6 +153,7 @@ std::optional<MessageOwner> RelayHandler::handle_command(const ControlDatagram& 
     report_withheld_message(state_);
     return MessageOwner{};
   }
+  if (const Leg* connected = find_connected_leg(command)) transaction.connected_leg = connected->id;
   apply_command(*leg, command, hop, transaction);
   return make_owner(leg);
 }
@@ -229,6 +244,15 @@ std::vector<Leg*> RelayHandler::find_legs_by_alias(const RelayMessage& command, 
     shared_gaps_.add_call_id_gap(command.call_id, {state_.now, state_.now + kTransactionLifetime});
   if (has_unknown_tag) std::erase_if(legs, std::not_fn(&Leg::has_relay_session));
   return legs;
+}
+
+const Leg* RelayHandler::find_connected_leg(const RelayMessage& command) const {
+  if (command.command != "connect" || command.to_call_id.empty()) return nullptr;
+  if (const Leg* leg = state_.legs.find_leg(state_.make_id(command.to_call_id, command.to_tag))) return leg;
+  const std::vector<Leg*> legs =
+      state_.find_alias_legs(state_.make_id(command.to_call_id, command.to_tag).tag_hash,
+                             /*prefers_relay_session=*/true);
+  return legs.size() == 1 ? legs[0] : nullptr;
 }
 
 Leg* RelayHandler::open_session_leg(const RelayMessage& command, const Hop& hop, bool is_rtpproxy) {
@@ -325,6 +349,9 @@ void RelayHandler::apply_command(Leg& leg, const RelayMessage& command, const Ho
 void RelayHandler::apply_reply(Leg& leg, RelayMessage reply, const Hop& hop, const Transaction& transaction) {
   if (!reply.error.empty() && reports_events(hop))
     publish_event(state_, leg, hop, "relay_error", reply.error);
+  if (const Leg* other = state_.legs.find_leg(transaction.connected_leg);
+      other && reply.error.empty() && reports_events(hop))
+    link_connected_legs(state_, leg, *other);
   if (transaction.operation == RelayOperation::kSubscribe) {
     if (hop.is_sent_locally()) add_relay_addresses(state_, leg, reply.media);
     commit_control_leg(state_, leg, update_subscription(leg, hop, transaction, reply) != nullptr);

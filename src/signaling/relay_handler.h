@@ -27,6 +27,7 @@ class RelayHandler {
  private:
   struct Transaction {
     LegId leg;
+    LegId connected_leg;  // The other call of a `connect`.
     uint64_t command_hash = 0;
     RelayFork fork;
     RelayOperation operation = RelayOperation::kOther;
@@ -42,8 +43,8 @@ class RelayHandler {
         pending_offers;  // At most one, from when the relay received a command without SDP.
 
     void serialize(auto& archive) {
-      archive(leg, command_hash, fork, operation, sender, is_rtpproxy, media_index, has_reply, time,
-              ambiguity_end, pending_offers, is_withheld);
+      archive(leg, connected_leg, command_hash, fork, operation, sender, is_rtpproxy, media_index, has_reply,
+              time, ambiguity_end, pending_offers, is_withheld);
     }
   };
 
@@ -70,6 +71,8 @@ class RelayHandler {
   const PreviousCall* find_transaction_call(Leg* leg, uint64_t key);
   // Returns one leg of each call that `command` may name without the tag in the leg's id.
   std::vector<Leg*> find_legs_by_alias(const RelayMessage& command, bool is_from_fabric);
+  // Returns null unless `command` connects its call to exactly one other that this node knows.
+  const Leg* find_connected_leg(const RelayMessage& command) const;
   Leg* open_session_leg(const RelayMessage& command, const Hop& hop, bool is_rtpproxy);
   void apply_command(Leg& leg, const RelayMessage& command, const Hop& hop, Transaction& transaction);
   void apply_reply(Leg& leg, RelayMessage reply, const Hop& hop, const Transaction& transaction);
