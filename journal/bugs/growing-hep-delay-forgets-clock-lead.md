@@ -15,3 +15,5 @@ one was punctual, as after a step of the clock.
 
 **Cost.** A clock that is slewed faster counts as late for up to 5 minutes, which can withhold media on reused ports. A delay that jumps to exactly the lead
 still looks like a step, and gives gaps: `test_earlier_copies_reveal_a_fast_clock` with 2 s is an expected failure.
+
+[Outages of a sender](../hep-outages.md) have since replaced the estimate that this fix used.

@@ -32,3 +32,5 @@ Failing closed here would hold all media from HEP for 30 s, and withhold it wher
 **Test.** test_split_random_hep.py, whose seeds failed without the fix. Its expected failures show the remainder.
 
 **Cost.** Doubtful streams stay in memory for 30 s, and ended bindings from HEP longer. More calls with late copies on reused ports have gaps.
+
+[Outages of a sender](../hep-outages.md) have since replaced the estimate that this fix used.

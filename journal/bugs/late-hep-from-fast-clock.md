@@ -17,3 +17,5 @@ addresses.
 **Cost.** At first a corrected clock counted as late for 5 minutes, which withheld media on reused ports, as the engine tester
 found. A copy with the right time now discards the lead (`test_corrected_clock_is_no_delay`), so a delay that equals the lead
 gives the gap.
+
+[Outages of a sender](../hep-outages.md) have since replaced the estimate that this fix used.

@@ -20,5 +20,5 @@ media into the next call.
 
 **Cost.** Calls that were mixed are now `not_captured`. With a wrong clock, [some still mix](hidden-hep-delay.md).
 
-**Open.** A fixer, a model, ran random series of 4 to 8 such calls with a right clock and delays of up to 29 s. 43 of 224 had a dump with packets of several calls, against 98 with
-a violation before this fix. The cause was not traced and no fix was tried. `test_series_of_calls_with_one_call_id_has_no_foreign_packet` is the expected failure.
+**Series.** Of random series of 4 to 8 such calls, 43 of 224 still mixed. Each INVITE is now compared with the setups of all earlier calls, not only the latest; see
+[outages](../hep-outages.md) and `test_series_of_calls_with_one_call_id_has_no_foreign_packet`.

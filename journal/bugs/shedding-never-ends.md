@@ -17,3 +17,5 @@ taking a single coincidence for proof of punctual copies.
 **Test.** `test_shedding_ends_after_a_stall`. Its stall of 23.5 s covers the second bug.
 
 **Cost.** One more field for each attempt. While copies stay later than the pause between the calls, or a slow clock makes them appear so, shedding can continue.
+
+[Outages of a sender](../hep-outages.md) have since replaced the estimate that this fix used.

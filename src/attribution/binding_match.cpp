@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "attribution/late_bindings.h"
 #include "attribution/shared_port.h"
-#include "signaling/leg_limits.h"
 
 namespace callcap {
 namespace {
@@ -28,7 +28,7 @@ std::optional<Phase> find_phase(const RangeContext& context, const MediaBinding&
   if (context.start >= binding.range.start) return Phase::kActive;
   // With silence suppression, RTP can pause for any time before its SDP.
   // A fast clock can hide that the HEP copy of that SDP is late.
-  const bool may_follow_sdp = binding.hep.is_copy && binding.has_local() && address == AddressMatch::kHost;
+  const bool may_follow_sdp = binding.hep.is_copy() && binding.has_local() && address == AddressMatch::kHost;
   const bool reaches_binding = context.run_end + kEarlyMediaTime >= binding.range.start ||
                                (context.is_rtp() && (address == AddressMatch::kBoth || may_follow_sdp));
   if (!reaches_binding) return std::nullopt;
@@ -165,28 +165,6 @@ void add_undisclosed_port_matches(const RangeContext& context, BindingMatches& m
 
 bool is_later_call(const BindingMatch& older, const BindingMatch& newer) {
   return older.binding->range.start < newer.binding->range.start && !older.has_same_call(newer);
-}
-
-// True if the range started and stopped as the HEP copies of `older` were captured, and before those of
-// `newer`. They were then on time, and `newer` seems to overlap the range only because their sender's clock
-// is slow.
-bool disproves_hep_delay(const RangeContext& context, const BindingMatch& older, const BindingMatch& newer) {
-  const MediaBinding& binding = *older.binding;
-  const Timestamp start = binding.range.start + binding.hep.get_delay();
-  const auto is_earlier_rtp = [&](const StreamHistory* other) {
-    return other->key.kind == StreamKind::kRtp &&
-           TimeRange{binding.range.start - kTimeTolerance, start - kTimeTolerance}.contains(
-               other->first_time);
-  };
-  const Timestamp newer_start = newer.binding->range.start;
-  // If the range also starts at the send time of `newer`, either can be a coincidence.
-  if (TimeRange{newer_start - kTimeTolerance, newer_start + kSecond}.contains(context.run_start))
-    return false;
-  return newer.binding->hep.get_delay() != 0 && older.has_both_addresses() && is_later_call(older, newer) &&
-         context.run_end < newer.binding->range.start + newer.binding->hep.get_delay() &&
-         TimeRange{start - kTimeTolerance, start + kSecond}.contains(context.run_start) &&
-         std::abs(context.run_end - binding.range.end) <= kTimeTolerance &&
-         std::ranges::none_of(context.list_flow_streams(), is_earlier_rtp);
 }
 
 // True if the range cannot be early media of `newer`, because `older` still had the port.
@@ -328,7 +306,7 @@ BindingMatches match_bindings(const RangeContext& context) {
   BindingMatches matches;
   for (const BindingMatch& newer : all) {
     if (std::ranges::none_of(all, [&](const auto& older) {
-          return precedes_release(context, older, newer) || disproves_hep_delay(context, older, newer);
+          return precedes_release(context, older, newer) || disproves_late_match(context, older, newer);
         }))
       matches.push_back(newer);
   }
@@ -369,36 +347,6 @@ StreamList list_binding_streams(const StreamIndex& streams, const MediaBinding& 
   const bool uses_peer = !binding.has_local() || (streams.count_streams(binding.local) > kMaxUnsharedCount &&
                                                   streams.count_streams(binding.peer) > 0);
   return streams.list_streams(uses_peer ? binding.peer : binding.local);
-}
-
-bool may_follow_hep_stall(const RangeContext& context, const BindingMatch& match) {
-  const MediaBinding& binding = *match.binding;
-  if (!binding.hep.is_copy) return false;
-  const TimeRange copy_times = {context.run_start, context.run_start + signaling::kMaxHepDelay};
-  const Endpoint& remote = match.is_source ? context.key.destination : context.key.source;
-  const bool may_lack_copies = context.coverage.get_last_hep_time(binding) < context.run_start;
-  if (may_lack_copies && !context.has_elapsed(std::min(copy_times.end, binding.range.end + kSecond)))
-    return true;
-  const bool stops_with_binding =
-      context.has_elapsed(binding.range.end + kSecond) &&
-      TimeRange{binding.range.end - binding.hep.get_delay() - kSecond, binding.range.end + kSecond / 2}
-          .contains(context.run_end);
-  // A fast clock can hide the delay of the copies, and with it that the later call had already begun.
-  const auto is_of_later_call = [&](const MediaBinding* other) {
-    return other->hep.is_copy && !other->call.is_same_call(binding.call) &&
-           copy_times.contains(other->call_start);
-  };
-  const Endpoint& local = match.is_source ? context.key.source : context.key.destination;
-  if (stops_with_binding ||
-      (context.has_elapsed(copy_times.end) &&
-       std::ranges::none_of(context.bindings.list_pair_bindings(local, remote), is_of_later_call)))
-    return false;
-  if (context.is_rtp() && context.run_start > binding.range.start + binding.hep.get_delay() + kAnswerWindow)
-    return true;
-  return std::ranges::any_of(list_binding_streams(context.streams, binding), [&](const StreamHistory* other) {
-    return other->key.kind == StreamKind::kRtp && other->last_time >= binding.range.start &&
-           other->last_time < context.run_start;
-  });
 }
 
 MediaActivity find_media_activity(const RangeContext& context, const MediaBinding& binding) {

@@ -41,9 +41,6 @@ BindingMatches match_bindings(const RangeContext& context);
 // True if the stream's floating address moved to this node too late for it to see a packet at `time`.
 bool has_just_taken_over_address(const RangeContext& context, Timestamp time);
 
-// True if a stall of HEP may still hide the end of the call of `match`, and the setup of the range's call.
-bool may_follow_hep_stall(const RangeContext& context, const BindingMatch& match);
-
 // Returns the time of the last packet of `stream` that shows `call`, its owner at `time`, to be in progress.
 // Packets after an interruption can be those of the next call until they have their own verdict.
 Timestamp find_last_call_time(const StreamHistory& stream, Timestamp time, const CallReference& call);

@@ -57,6 +57,8 @@ struct MediaBinding {
   Timestamp get_earliest_media_time() const {
     return std::max(call_start - kTimeTolerance, range.start - kEarlyMediaTime);
   }
+  // Returns the time at which the SDP was captured.
+  Timestamp get_capture_time() const { return range.start + hep.get_nominal_delay(); }
   bool has_local() const { return local.port != 0; }
   bool has_peer() const { return peer.port != 0; }
   // Returns the RTP and RTCP addresses of the local side or, if that is not yet known, of the peer.

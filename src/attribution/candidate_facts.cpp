@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "attribution/dialog_route.h"
+#include "attribution/late_bindings.h"
 #include "protocol/payload_format.h"
 #include "signaling/leg_limits.h"
 
@@ -76,7 +77,7 @@ bool has_stream_from_other_host(const RangeContext& context, const MediaBinding&
 // both.
 bool is_hold_confirmed_by_end(const RangeContext& context, const BindingMatch& match) {
   const MediaBinding& binding = *match.binding;
-  if (!binding.is_ended_by_message || binding.hep.is_copy || match.phase != Phase::kActive ||
+  if (!binding.is_ended_by_message || binding.hep.is_copy() || match.phase != Phase::kActive ||
       !match.has_both_addresses() || has_sign_of_release(context, binding))
     return false;
   Timestamp last_sent_time = 0;
@@ -180,6 +181,7 @@ AddressMatch CandidateInspector::find_address_match() const {
 
 Timing CandidateInspector::find_timing(bool follows_other_call) const {
   const MediaBinding& binding = get_binding();
+  if (may_hide_other_holder(context_, best_)) return Timing::kUnknown;
   if (best_.is_superseded)
     return !best_.is_reassigned && binding.range.end > context_.start + kTimeTolerance ? Timing::kSuperseded
                                                                                        : Timing::kAfterEnd;
@@ -203,11 +205,7 @@ Timing CandidateInspector::find_timing(bool follows_other_call) const {
            !is_sender_bypassed(context_, match, matches_) && is_hold_confirmed(match);
   };
   // Signaling that ends a binding just as the stream stops shows that the call still existed.
-  // A binding ends when the HEP copy of its BYE arrives, and a later call's stream can stop just then.
-  const bool ends_with_binding = context_.coverage.get_local_watermark() > context_.start &&
-                                 (!binding.hep.is_copy || binding.sender.empty() ||
-                                  context_.coverage.get_last_hep_time(binding) > context_.start) &&
-                                 std::abs(context_.run_end - binding.range.end) <= kTimeTolerance &&
+  const bool ends_with_binding = std::abs(context_.run_end - binding.range.end) <= kTimeTolerance &&
                                  binding.answer_time != 0 &&
                                  context_.has_elapsed(context_.run_end + kStopTimeout);
   if (!ends_with_binding && std::ranges::none_of(matches_, confirms_hold)) return Timing::kUnknown;
@@ -272,7 +270,6 @@ bool CandidateInspector::is_hold_confirmed(const BindingMatch& match) const {
       context_.run_end + (context_.is_rtp() ? kTimeTolerance : kEarlyMediaTime) < binding.range.start) {
     return false;
   }
-  if (may_follow_hep_stall(context_, match)) return false;
   const TimeRange hold = {binding.range.start, start + 1};
   // Other calls can have the same peer address.
   if (!match.has_local_address() &&
@@ -459,7 +456,7 @@ const StreamHistory* CandidateInspector::find_competing_stream(bool is_source,
       (std::ranges::any_of(matches_, ends_with_run) ||
        (address_ == AddressMatch::kHost && context_.run_end > context_.run_start + kMaxBriefDuration));
   // A run that waited for HEP copies would otherwise have had its verdict before its successor began.
-  const bool has_waited = binding.hep.is_copy && context_.run_end > context_.run_start + kMaxReactionTime;
+  const bool has_waited = binding.hep.is_copy() && context_.run_end > context_.run_start + kMaxReactionTime;
   const Timestamp last_start =
       std::min(context_.run_end + (can_be_replaced || has_waited ? -kTimeTolerance : kTimeTolerance),
                last_binding_end_);
@@ -555,7 +552,7 @@ bool CandidateInspector::precedes_answer(bool has_stopped) const {
       context_.start - context_.range.previous_packet_time > get_packet_interval() + kTimeTolerance)
     return false;
   // The answer can have preceded its HEP copy.
-  if (get_binding().hep.is_copy && context_.coverage.may_hide_hep_delay(context_.start)) return false;
+  if (get_binding().hep.is_copy() && context_.coverage.may_hide_hep_delay(context_.start)) return false;
   // A node that missed the start of a call takes the answer for an offer.
   const auto is_unanswered = [&](const MediaBinding& binding) {
     return binding.is_offer() && binding.call_start != 0 &&

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "attribution/candidate_facts.h"
-#include "attribution/hep_timing.h"
 #include "attribution/recording_index.h"
 #include "attribution/shared_port.h"
 #include "attribution/transcoder_inputs.h"
@@ -376,27 +375,6 @@ Candidate inspect_candidate(const RangeContext& context, const RangeSource& sour
   return candidate;
 }
 
-// True if two calls have equal addresses, and which of them had those at the start of the range depends on
-// whether a HEP copy was late or its sender's clock is slow.
-bool depends_on_hep_clock(const RangeContext& context, const BindingMatches& matches) {
-  return std::ranges::any_of(matches, [&](const BindingMatch& later) {
-    const TimeRange& range = later.binding->range;
-    const auto is_earlier_holder = [&](const BindingMatch& other) {
-      return other.has_both_addresses() && !other.has_same_call(later) &&
-             other.binding->range.start < range.start && other.binding->range.end > context.start;
-    };
-    const Duration delay = later.binding->hep.get_delay();
-    const Timestamp call_start = std::min(later.binding->call_start, range.start) - kTimeTolerance;
-    return later.has_both_addresses() && delay != 0 &&
-           TimeRange{call_start, range.start + delay}.contains(context.run_start) &&
-           std::ranges::any_of(matches, is_earlier_holder);
-  });
-}
-
-void discard_timing(RangeEvidence& evidence) {
-  for (Candidate& candidate : evidence.candidates) candidate.facts.timing = Timing::kUnknown;
-}
-
 RangeEvidence collect_evidence(const RangeContext& context, const RangeSource& source,
                                Evaluation& evaluation) {
   RangeEvidence evidence{.source = source.kind,
@@ -404,7 +382,6 @@ RangeEvidence collect_evidence(const RangeContext& context, const RangeSource& s
   const auto groups = group_by_call(evaluation.matches);
   for (const BindingMatches& matches : groups)
     evidence.candidates.push_back(inspect_candidate(context, source, matches, groups.size(), evaluation));
-  if (depends_on_hep_clock(context, evaluation.matches)) discard_timing(evidence);
   add_source_candidates(source.ownership, evaluation.matches, evidence);
   return evidence;
 }
@@ -439,12 +416,7 @@ Evaluation weigh_evidence(const RangeContext& context) {
   Evaluation evaluation{.matches = match_bindings(context)};
   const RangeSource source = find_source(context, evaluation);
   evaluation.evidence = collect_evidence(context, source, evaluation);
-  Decision decision = decide_owner(evaluation.evidence);
-  if (decision.owner && decision.owner->get_candidate().facts.lineage != Lineage::kOwner &&
-      has_doubtful_hep_times(context, evaluation.matches, decision.owner->get_candidate().call)) {
-    discard_timing(evaluation.evidence);
-    decision = decide_owner(evaluation.evidence);
-  }
+  const Decision decision = decide_owner(evaluation.evidence);
   if (decision.owner) {
     evaluation.verdict = {*decision.owner,
                           name_evidence(decision.owner->get_candidate().facts, source, context)};

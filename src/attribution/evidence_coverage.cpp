@@ -29,7 +29,13 @@ void EvidenceCoverage::add_update(const pb::PeerUpdate& update) {
   if (update.watermark() >= source.watermark) {
     source.watermark = update.watermark();
     source.is_periodic = update.is_periodic();
-    source.last_hep_time = update.last_hep_time();
+    HepCoverageBySender previous = std::exchange(source.hep_coverage, {});
+    for (const pb::HepCoverage& sender : update.hep_coverage()) {
+      HepCoverage& coverage = source.hep_coverage[sender.sender_key()] =
+          std::move(previous[sender.sender_key()]);
+      coverage.watermark = sender.watermark();
+      for (const pb::TimeRange& outage : sender.outages()) coverage.outages.add_range(from_proto(outage));
+    }
   }
   if (can_change_earliest) update_earliest_watermark();
 }
@@ -42,8 +48,20 @@ void EvidenceCoverage::add_backlog(const TimeRange& range) {
   if (range.end > range.start + kRedeliveryTime) backlog_ = enclose_ranges(backlog_, range);
 }
 
-void EvidenceCoverage::advance_time(Timestamp now, Timestamp local_watermark) {
-  local_watermark_ = local_watermark;
+void EvidenceCoverage::advance_time(Timestamp now, HepCoverageBySender hep_coverage) {
+  local_hep_coverage_ = std::move(hep_coverage);
+  common_hep_coverage_.watermark = kMaxTimestamp;
+  const auto add_hep_coverage = [&](const HepCoverageBySender& senders) {
+    for (const auto& [key, coverage] : senders) {
+      common_hep_coverage_.watermark = std::min(common_hep_coverage_.watermark, coverage.watermark);
+      for (const TimeRange& outage : coverage.outages.get_ranges())
+        common_hep_coverage_.outages.add_range(outage);
+    }
+  };
+  add_hep_coverage(local_hep_coverage_);
+  for (const auto& [name, source] : sources_) {
+    if (source.may_forward_sip()) add_hep_coverage(source.hep_coverage);
+  }
   if (now > backlog_.end + kRedeliveryTime) backlog_ = {};
   update_earliest_watermark();
 }
@@ -78,16 +96,22 @@ Timestamp EvidenceCoverage::find_local_loss_start(const TimeRange& range) const 
   return start;
 }
 
-Timestamp EvidenceCoverage::get_last_hep_time(const MediaBinding& binding) const {
-  if (binding.sender.empty()) return last_hep_time_;
-  const auto entry = sources_.find(binding.sender);
-  return entry == sources_.end() ? 0 : entry->second.last_hep_time;
+const HepCoverage& EvidenceCoverage::get_hep_coverage(const MediaBinding& binding) const {
+  static const HepCoverage kNoCoverage;
+  const auto source = sources_.find(binding.sender);
+  const HepCoverageBySender& senders =
+      source == sources_.end() ? local_hep_coverage_ : source->second.hep_coverage;
+  const auto entry = senders.find(binding.hep.sender_key);
+  return entry == senders.end() ? kNoCoverage : entry->second;
+}
+
+void EvidenceCoverage::add_hidden_hep_delay(const TimeRange& range) {
+  hidden_hep_delays_.add_range(range);
+  common_hep_coverage_.outages.add_range(range);
 }
 
 bool EvidenceCoverage::covers_binding(const MediaBinding& binding, const TimeRange& range) const {
-  if (binding.sender.empty())
-    return !local_signaling_losses_.overlaps(range) &&
-           local_watermark_ >= std::min(range.end, binding.range.end);
+  if (binding.sender.empty()) return !local_signaling_losses_.overlaps(range);
   const auto entry = sources_.find(binding.sender);
   if (entry == sources_.end() || entry->second.holes.overlaps(range)) return false;
   const Source& source = entry->second;
@@ -102,13 +126,13 @@ bool EvidenceCoverage::covers_source(const std::string& node, const TimeRange& r
 }
 
 bool EvidenceCoverage::covers_all_sources(const TimeRange& range) const {
-  return local_watermark_ >= range.end && !local_signaling_losses_.overlaps(range) &&
+  return common_hep_coverage_.covers_range(range) && !local_signaling_losses_.overlaps(range) &&
          std::ranges::all_of(sources_, [&](const auto& entry) { return covers_source(entry.first, range); });
 }
 
 bool EvidenceCoverage::has_all_bindings(const TimeRange& range) const {
   if (has_silent_source(range.end) || has_silent_idle_source(range.end) ||
-      local_signaling_losses_.overlaps(range))
+      local_signaling_losses_.overlaps(range) || !common_hep_coverage_.covers_range(range))
     return false;
   return range.start >= last_hole_end_ || std::ranges::none_of(sources_, [&](const auto& entry) {
            return entry.second.may_forward_sip() && entry.second.holes.overlaps(range);

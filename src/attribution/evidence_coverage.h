@@ -9,6 +9,7 @@
 #include "attribution/binding_table.h"
 #include "base/loss_history.h"
 #include "proto/peer.pb.h"
+#include "sip_input/hep_coverage.h"
 
 namespace callcap {
 
@@ -33,24 +34,19 @@ class EvidenceCoverage {
   // This node reads the packets of `range` only at its end, so updates for that time can still be queued
   // elsewhere.
   void add_backlog(const TimeRange& range);
-  // Call it at every tick. This node's own bindings are complete before `local_watermark`.
-  void advance_time(Timestamp now, Timestamp local_watermark);
-  // See Tracker::get_last_hep_time.
-  void set_last_hep_time(Timestamp time) { last_hep_time_ = time; }
-  Timestamp get_last_hep_time() const { return last_hep_time_; }
-  // Returns that time on the node that derived `binding`.
-  Timestamp get_last_hep_time(const MediaBinding& binding) const;
-  // Media preceded the HEP copy of its call's INVITE at `time`, so copies may be later than they seem.
-  void add_hidden_hep_delay(Timestamp time) { hidden_hep_delay_time_ = time; }
-  bool may_hide_hep_delay(Timestamp time) const {
-    return hidden_hep_delay_time_ != 0 && time < hidden_hep_delay_time_ + kMinute;
-  }
+  // Call it at every tick, with the coverage of the HEP senders that this node reads.
+  void advance_time(Timestamp now, HepCoverageBySender hep_coverage);
+  const HepCoverageBySender& get_local_hep_coverage() const { return local_hep_coverage_; }
+  // Returns the coverage of the sender of the HEP copy from which `binding` is known.
+  const HepCoverage& get_hep_coverage(const MediaBinding& binding) const;
+  // Media has shown that the HEP copies of `range` can be later than their timestamps say.
+  void add_hidden_hep_delay(const TimeRange& range);
+  bool may_hide_hep_delay(Timestamp time) const { return hidden_hep_delays_.overlaps({time, time + 1}); }
   // The watermark of the latest update from `node`, or 0.
   Timestamp get_source_watermark(const std::string& node) const {
     const auto source = sources_.find(node);
     return source == sources_.end() ? 0 : source->second.watermark;
   }
-  Timestamp get_local_watermark() const { return local_watermark_; }
   // Removes the sources that have been silent for an hour, unless `is_member`.
   // The bindings of a removed source are never confirmed.
   void expire_sources(Timestamp now, absl::FunctionRef<bool(const std::string&)> is_member);
@@ -67,8 +63,7 @@ class EvidenceCoverage {
   bool covers_all_sources(const TimeRange& range) const;
   // True if some node that sends bindings here has not delivered those before `time`.
   bool has_silent_source(Timestamp time) const {
-    return std::min(earliest_watermark_, local_watermark_) < time ||
-           (!backlog_.is_empty() && backlog_.start < time);
+    return earliest_watermark_ < time || (!backlog_.is_empty() && backlog_.start < time);
   }
   // The same for the nodes that can forward SIP and send their watermarks only on request.
   bool has_silent_idle_source(Timestamp time) const { return earliest_idle_watermark_ < time; }
@@ -88,8 +83,8 @@ class EvidenceCoverage {
 
   void serialize(auto& archive) {
     archive(sources_, local_signaling_losses_, local_media_losses_, media_silences_, backlog_,
-            earliest_watermark_, earliest_idle_watermark_, last_hole_end_, local_watermark_, last_hep_time_,
-            hidden_hep_delay_time_);
+            earliest_watermark_, earliest_idle_watermark_, last_hole_end_, local_hep_coverage_,
+            common_hep_coverage_, hidden_hep_delays_);
   }
 
  private:
@@ -100,13 +95,13 @@ class EvidenceCoverage {
     bool is_periodic = false;
     pb::PeerUpdate::Role role = pb::PeerUpdate::UNDETERMINED;
     Timestamp request_time = 0;
-    Timestamp last_hep_time = 0;
+    HepCoverageBySender hep_coverage;
 
     // If true, it can be the only source of a binding.
     bool may_forward_sip() const { return role != pb::PeerUpdate::MEDIA; }
     bool is_idle() const { return may_forward_sip() && !is_periodic; }
     void serialize(auto& archive) {
-      archive(watermark, holes, is_periodic, role, request_time, last_hep_time);
+      archive(watermark, holes, is_periodic, role, request_time, hep_coverage);
     }
   };
 
@@ -121,9 +116,10 @@ class EvidenceCoverage {
   Timestamp earliest_watermark_ = kMaxTimestamp;  // Of the periodic sources.
   Timestamp earliest_idle_watermark_ = kMaxTimestamp;
   Timestamp last_hole_end_ = 0;
-  Timestamp local_watermark_ = kMaxTimestamp;
-  Timestamp last_hep_time_ = 0;
-  Timestamp hidden_hep_delay_time_ = 0;
+  HepCoverageBySender local_hep_coverage_;
+  // What the HEP senders of this node and of the sources that can forward SIP all cover.
+  HepCoverage common_hep_coverage_{kMaxTimestamp};
+  LossHistory hidden_hep_delays_;
   std::set<std::string> requested_sources_;
   Timestamp requested_time_ = 0;
   Timestamp requested_media_node_time_ = 0;

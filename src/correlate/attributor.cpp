@@ -6,11 +6,10 @@
 
 #include "attribution/dialog_route.h"
 #include "attribution/evidence_text.h"
-#include "attribution/hep_timing.h"
+#include "attribution/late_bindings.h"
 #include "base/partition_limit.h"
 #include "correlate/translated_bindings.h"
 #include "records/conversions.h"
-#include "signaling/leg_limits.h"
 
 namespace callcap {
 namespace {
@@ -100,7 +99,7 @@ CallReference localize_call(CallReference call, const BindingMatches& matches) {
 Timestamp find_reuse_time(const EngineState& state, const MediaBinding& binding) {
   const Timestamp time = state.bindings.find_reuse_time(binding.call);
   const Timestamp latest_start = binding.call_start + kTimeTolerance;
-  if (time <= latest_start || binding.call_start == 0 || binding.sender.empty() || binding.hep.is_copy)
+  if (time <= latest_start || binding.call_start == 0 || binding.sender.empty() || binding.hep.is_copy())
     return time;
   MediaBinding setup = binding;
   setup.range = {binding.call_start, binding.range.start};
@@ -255,8 +254,10 @@ void Attributor::add_binding(MediaBinding binding) {
     for (const Endpoint& endpoint : {binding.peer, binding.peer_rtcp})
       filters_.capture_endpoint(endpoint, binding.call.leg, binding.get_earliest_media_time());
   }
-  if (is_new && !binding.is_shed && binding.hep.is_copy && binding.has_local() && binding.has_peer())
+  if (is_new && !binding.is_shed && binding.hep.is_copy() && binding.has_local() && binding.has_peer())
     report_media_before_copy(binding);
+  if (is_new && !binding.is_shed && binding.hep.is_copy() && !binding.has_local())
+    check_media_before_offer(binding);
   if (has_ended && !binding.has_local()) filters_.add_unannounced_port(binding, binding.range);
   if (!is_new || !binding.has_local()) return;
   for (const uint32_t index : find_affected_slots(make_change(binding, binding.local))) {
@@ -266,10 +267,23 @@ void Attributor::add_binding(MediaBinding binding) {
   }
 }
 
+void Attributor::check_media_before_offer(const MediaBinding& offer) {
+  const TimeRange window = {offer.get_capture_time() - offer.hep.get_max_delay(),
+                            offer.call_start - kTimeTolerance};
+  for (const uint32_t slot : state_.streams.find_undecided_slots(offer.peer)) {
+    const Stream& stream = state_.streams.get_slot(slot);
+    if (stream.key.kind == StreamKind::kRtp && window.contains(stream.first_time) &&
+        stream.ranges.front().verdict.get_kind() == Verdict::Kind::kUnknown)
+      state_.coverage.add_hidden_hep_delay({window.start, state_.now + kMinute});
+  }
+}
+
 void Attributor::report_media_before_copy(const MediaBinding& binding) {
-  const TimeRange window = {binding.range.start + binding.hep.get_delay() - signaling::kMaxHepDelay,
+  const TimeRange window = {binding.get_capture_time() - binding.hep.get_max_delay(),
                             binding.call_start - kTimeTolerance};
   if (window.is_empty()) return;
+  // Only further media can show that later copies are as late.
+  const TimeRange outage = {window.start, state_.now + kMinute};
   const auto has_no_call = [](const Discard& discard) { return discard.known_call == LegId{}; };
   TimeRange range = discards_.find_overlap(binding.local, window, has_no_call);
   // The port of a party behind a NAT is in no SDP.
@@ -282,16 +296,25 @@ void Attributor::report_media_before_copy(const MediaBinding& binding) {
         (!binding.is_party(stream.key.source) && !binding.is_party(stream.key.destination)))
       continue;
     for (size_t index = 0; index < stream.ranges.size(); ++index) {
-      if (!window.contains(stream.get_run_start(index))) continue;
+      const Timestamp run_start = stream.get_run_start(index);
+      // A caller cannot send to a port before the answer has announced it.
+      if (binding.peer_party == Party::kCaller && binding.is_local(stream.key.destination) &&
+          TimeRange{window.end, binding.range.start - kTimeTolerance}.contains(run_start) &&
+          std::ranges::all_of(state_.bindings.find_bindings(binding.local), [&](const MediaBinding* other) {
+            return other->id == binding.id || other->range.start > run_start ||
+                   other->range.end + kTimeTolerance < run_start;
+          }))
+        state_.coverage.add_hidden_hep_delay(outage);
+      if (!window.contains(run_start)) continue;
       const Verdict& verdict = stream.ranges[index].verdict;
       // Only the other leg of a B2BUA has named the call of such media.
-      if (verdict.evidence == Evidence::kForwardedOriginal) state_.coverage.add_hidden_hep_delay(state_.now);
+      if (verdict.evidence == Evidence::kForwardedOriginal) state_.coverage.add_hidden_hep_delay(outage);
       if (verdict.is_attributed()) continue;
-      const bool is_outside = is_outside_other_calls(state_.bindings, binding, stream.get_run_start(index));
+      const bool is_outside = is_outside_other_calls(state_.bindings, binding, run_start);
       has_no_other_call |= is_outside;
       // Without a sign of a delay, media of an earlier call from the same NAT is that call's.
       if (!is_outside && !binding.is_peer(stream.key.source) && !binding.is_peer(stream.key.destination) &&
-          binding.hep.get_delay() == 0 && !state_.coverage.may_hide_hep_delay(state_.now))
+          !binding.hep.is_late && !state_.coverage.may_hide_hep_delay(state_.now))
         continue;
       range.start =
           range.is_empty() ? stream.ranges[index].start : std::min(range.start, stream.ranges[index].start);
@@ -299,11 +322,11 @@ void Attributor::report_media_before_copy(const MediaBinding& binding) {
     }
   }
   if (range.is_empty()) return;
-  if (has_no_other_call) state_.coverage.add_hidden_hep_delay(state_.now);
+  if (has_no_other_call) state_.coverage.add_hidden_hep_delay(outage);
   // A sender that is older than its call is attributed only from shortly after the answer.
   const Timestamp time = std::max(binding.range.start, binding.call_start);
   // The previous call with the LegId gets the gap of a slice that begins in its time.
-  state_.add_gap(binding.call.leg, {range.start, time + kSecond + kSliceDuration}, "ambiguous",
+  state_.add_gap(binding.call.leg, {range.start, time + kSecond + kSliceDuration}, "late_copy",
                  "Packets on " + format_endpoint(binding.local) + " preceded the HEP copy of their SDP");
   state_.output.records.back().set_time(time);
 }

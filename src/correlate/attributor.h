@@ -56,6 +56,7 @@ class Attributor {
   };
 
   TimeRange find_discards(const MediaBinding& binding, const Endpoint& endpoint) const;
+  void check_media_before_offer(const MediaBinding& offer);
   // Gives a gap for RTP without an owner that had both addresses of `binding` before it. A fast clock of the
   // HEP sender can hide that its copy was late.
   void report_media_before_copy(const MediaBinding& binding);

@@ -409,8 +409,7 @@ void EngineCore::run_tick(Timestamp time) {
   if (time % kSecond == 0) claim_addresses();
   report_media_bridges();
   if (!recorder_.has_recent_packets()) state_.coverage.add_media_silence({time - kTickInterval, time});
-  state_.coverage.advance_time(time, tracker_->get_watermark());
-  state_.coverage.set_last_hep_time(tracker_->get_last_hep_time());
+  state_.coverage.advance_time(time, tracker_->get_hep_coverage());
   recorder_.expire_recent_packets();
   attributor_.evaluate_ranges();
   filters_.report_exposures(time - kAttributionDelay);

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/partition_limit.h"
-#include "signaling/leg_limits.h"
 #include "slicing/prefetch.h"
 
 namespace callcap {
@@ -75,9 +74,8 @@ void StreamSweeper::expire_evidence() {
 bool StreamSweeper::is_binding_needed(const MediaBinding& binding) const {
   const Timestamp last_use_time = find_last_use_time(state_.bindings, state_.find_dialog_end, binding);
   if (last_use_time > state_.now - BindingTable::kRetention) return true;
-  const TimeRange window = {
-      binding.call_start - (binding.hep.is_copy ? signaling::kMaxHepDelay : kTimeTolerance),
-      last_use_time + BindingTable::kRetention};
+  const TimeRange window = {binding.call_start - (binding.hep.is_copy() ? kAssumedHepDelay : kTimeTolerance),
+                            last_use_time + BindingTable::kRetention};
   const auto is_affected = [&](uint32_t index) {
     return std::ranges::any_of(state_.streams.get_slot(index).ranges, [&](const StreamRange& range) {
       return !range.verdict.is_attributed() && window.contains(range.start);

@@ -55,9 +55,17 @@ void WatermarkSender::flush_updates() {
     update.set_role(role_);
     Timestamp& watermark = last_watermarks_[node];
     update.set_previous_watermark(watermark);
-    watermark = std::min(state_.now, std::max(watermark, state_.coverage.get_local_watermark()));
+    watermark = state_.now;
     update.set_watermark(watermark);
-    update.set_last_hep_time(state_.coverage.get_last_hep_time());
+    for (const auto& [key, coverage] : state_.coverage.get_local_hep_coverage()) {
+      pb::HepCoverage& sender = *update.add_hep_coverage();
+      sender.set_sender_key(key);
+      sender.set_watermark(coverage.watermark);
+      for (const TimeRange& outage : coverage.outages.get_ranges()) {
+        if (outage.end + kLossRepetitionTime > update.previous_watermark())
+          *sender.add_outages() = to_proto(outage);
+      }
+    }
     update.set_is_periodic(binding_times_.contains(node));
     for (const TimeRange& loss : state_.coverage.get_local_signaling_losses().get_ranges()) {
       // The time before this engine is in every update, because any node may hold an earlier engine's

@@ -8,7 +8,6 @@
 #include "findings/consultations.h"
 #include "findings/faults.h"
 #include "findings/fax.h"
-#include "findings/signaling_delay.h"
 #include "records/conversions.h"
 
 namespace callcap {
@@ -125,7 +124,6 @@ std::vector<pb::Finding> analyze_consultation(const Consultation& consultation, 
 }  // namespace
 
 void add_findings(pb::Manifest& manifest) {
-  const SignalingDelayCorrection correction(manifest);
   manifest.clear_findings();
   manifest.clear_media_path();
   for (pb::MediaHop& hop : build_media_path(manifest)) *manifest.add_media_path() = std::move(hop);

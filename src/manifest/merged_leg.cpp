@@ -69,7 +69,6 @@ pb::LegRecord merge_states(const CallLeg& leg) {
       merged.set_final_status(state.final_status());
     }
     if (merged.end() == 0) merged.set_end_reason(state.end_reason());
-    if (state.end() > merged.end()) merged.set_end_delay_milliseconds(state.end_delay_milliseconds());
     merged.set_end(std::max(merged.end(), state.end()));
     if (merged.media_nodes().empty()) *merged.mutable_media_nodes() = state.media_nodes();
     if (state.media_changes_size() > merged.media_changes_size())

@@ -128,7 +128,8 @@ void send_binding_start(TrackerState& state, const Leg& leg, const Binding& bind
   start.set_is_shared(binding.is_shared);
   start.set_route_node(binding.route_node);
   start.set_is_sender_off_route(binding.is_sender_off_route);
-  if (binding.hep.is_copy) start.set_hep_delay_milliseconds(binding.hep.delay_milliseconds);
+  start.set_hep_sender_key(binding.hep.sender_key);
+  if (binding.hep.is_late) start.set_hep_delay_milliseconds(binding.hep.age_milliseconds);
   start.set_media_type(binding.media_type);
   start.set_rtp_maps(binding.rtp_maps);
   send_peer_item(state, delivery.node, item, delivery.has_watermarks);
@@ -173,7 +174,7 @@ Binding expand_binding(const Leg& leg, const SdpBinding& binding) {
           .is_encrypted = binding.is_encrypted,
           .is_tcp = binding.is_tcp,
           .is_sender_off_route = leg.is_off_route && !is_pending_offer,
-          .hep = {binding.is_hep_copy, binding.hep_delay_milliseconds},
+          .hep = binding.hep,
           .media_type = format.media_type,
           .rtp_maps = format.rtp_maps};
 }
@@ -366,7 +367,7 @@ void apply_peer_binding(TrackerState& state, Leg& leg, const std::string& sender
       .is_shared = start.is_shared(),
       .is_sender_off_route = start.is_sender_off_route(),
       .route_node = start.route_node(),
-      .hep = {start.has_hep_delay_milliseconds(), static_cast<uint16_t>(start.hep_delay_milliseconds())},
+      .hep = {start.hep_sender_key(), start.hep_delay_milliseconds(), start.has_hep_delay_milliseconds()},
       .sender = sender,
       .media_type = start.media_type(),
       .rtp_maps = start.rtp_maps()};

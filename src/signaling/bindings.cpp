@@ -55,7 +55,11 @@ uint16_t store_media_format(Leg& leg, MediaFormat format) {
 // Starts the bindings that a leg lacks, and finds those that it no longer needs.
 class BindingUpdate {
  public:
-  BindingUpdate(TrackerState& state, Leg& leg, const HepOrigin& hep) : state_(state), leg_(leg), hep_(hep) {}
+  BindingUpdate(TrackerState& state, Leg& leg, const HepOrigin& hep) : state_(state), leg_(leg), hep_(hep) {
+    // The index would give earlier media to the previous call with the LegId.
+    if (!leg.previous_calls.empty() && state.now - hep.get_nominal_delay() < leg.call_start)
+      hep_.age_milliseconds = std::max<Duration>(state.now - leg.call_start, 0) / kMillisecond;
+  }
 
   void add_party(const Negotiation& negotiation, DialogRole role, bool is_inherited = false) {
     const Negotiation::Party& party = negotiation.get_party(role);
@@ -183,9 +187,8 @@ class BindingUpdate {
                        .peer = peer.rtp,
                        .peer_rtcp = has_rtcp_mux ? peer.rtp : peer.rtcp,
                        .signaling_address = negotiation.get_party(peer_role).signaling.address,
-                       .range = {state_.now - hep_.get_delay(), kMaxTimestamp},
-                       .hep_delay_milliseconds = hep_.delay_milliseconds,
-                       .is_hep_copy = hep_.is_copy,
+                       .range = {state_.now - hep_.get_nominal_delay(), kMaxTimestamp},
+                       .hep = hep_,
                        .is_relay_port = negotiation.get_party(get_opposite(peer_role)).is_relay,
                        .is_originated = leg_.is_originated,
                        .is_start_missed = leg_.is_start_missed,
@@ -222,7 +225,7 @@ class BindingUpdate {
 
   TrackerState& state_;
   Leg& leg_;
-  const HepOrigin hep_;      // Of new bindings.
+  HepOrigin hep_;            // Of new bindings.
   size_t needed_count_ = 0;  // The elements of Leg::derived_bindings from this index on are obsolete so far.
   size_t cluster_address_count_ = 0;  // In the SDP of confirmed dialogs, as is the next.
   uint32_t audio_address_count_ = 0;

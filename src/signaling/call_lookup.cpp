@@ -15,7 +15,7 @@ namespace {
 constexpr Duration kStepDuration = 500 * kMillisecond;
 constexpr Duration kReplyTimeout = kSecond;
 // From the start of a lookup. Each is a multiple of kStepDuration.
-constexpr std::array kQueryDelays = {kStepDuration, 4 * kSecond, 12 * kSecond, kMaxHepDelay + kSecond};
+constexpr std::array kQueryDelays = {kStepDuration, 4 * kSecond, 12 * kSecond, kAssumedHepDelay + kSecond};
 constexpr size_t kMaxLookupCount = 200'000;
 constexpr size_t kMaxHeldSize = size_t{64} << 20;
 

@@ -12,7 +12,7 @@ class ChannelHandler;
 
 // Finds the call of a message that names it by a Call-ID or channel which this node's SIP does not have. It
 // holds the packets, asks all other nodes, and assigns the packets if the replies name exactly one call. It
-// repeats the query for kMaxHepDelay, because the SIP can be in a backlog or a late HEP copy.
+// repeats the query for kAssumedHepDelay, because the SIP can be in a backlog or a late HEP copy.
 class CallLookup {
  public:
   // The arguments must outlive the object.

@@ -14,17 +14,17 @@ namespace {
 constexpr Duration kMaxFailoverDelay = 200 * kMillisecond;
 
 // True if an INVITE on `hop` is a late copy from before the answer or the first message of `leg`.
-bool precedes_known_message(const TrackerState& state, const Leg& leg, const Hop& hop) {
+bool precedes_known_message(const Leg& leg, const Hop& hop) {
   // The delay of a copy can be a clock error, but the INVITE of this hop precedes its answer in any case.
   const bool is_hop_answered = std::ranges::any_of(leg.attempts, [&](const Attempt& attempt) {
     return attempt.status / 100 == 2 && attempt.has_request && attempt.source_host == hop.source.host &&
            attempt.destination_host == hop.destination.host;
   });
   const auto was_pending = [&](const Attempt& attempt) {
-    return attempt.status / 100 == 2 && attempt.was_pending(state.now, hop.copy_delay);
+    return attempt.status / 100 == 2 && attempt.was_pending(hop.send_time);
   };
   return (!is_hop_answered && std::ranges::any_of(leg.attempts, was_pending)) ||
-         (leg.attempts.empty() && state.now - hop.copy_delay <= leg.start);
+         (leg.attempts.empty() && hop.send_time.get_nominal_time() <= leg.start);
 }
 
 // True if this node sends on `hop` for a parent of `leg` that is still in progress.
@@ -123,8 +123,7 @@ bool precedes_copy_of_next_invite(const TrackerState& state, const Leg& leg) {
   const bool awaits_copy_of_bye =
       leg.relay_sdp_time != 0 && !leg.has_relay_session && leg.children.empty() && leg.parents.empty() &&
       leg.is_transit && leg.is_started_by_copy &&
-      (state.hep_delay.get_watermark(state.now) != kMaxTimestamp ||
-       state.hep_delay.get_last_send_time() + kOrderingMargin < leg.last_signaling_time);
+      (leg.has_late_copy || state.last_copy_time + kOrderingMargin < leg.last_signaling_time);
   const bool has_encrypted_caller =
       std::ranges::count(leg.gaps, OpenGap::Kind::kEncryptedIncomingHop, &OpenGap::kind) != 0;
   return leg.has_sip && leg.answered_at != 0 &&
@@ -182,11 +181,12 @@ void separate_control_session(TrackerState& state, Leg& leg, NodeId sender, Time
 
 Leg& select_call_of_message(TrackerState& state, Leg& leg, const SipMessage& message, const Hop& hop) {
   if (rejects_reversed_setup(leg, message)) return reverse_leg(state, leg, message);
-  if (!leg.has_sip || (!message.is_initial_invite() && is_known_to_continue(state, leg, message, hop)))
+  if (!leg.has_sip || hop.is_of_known_call ||
+      (!message.is_initial_invite() && is_known_to_continue(state, leg, message, hop)))
     return leg;
   ReuseEvidence evidence = compare_message(state, leg, message, hop);
   if (evidence.has_invite && evidence.transaction != Identifier::kReused &&
-      (precedes_known_message(state, leg, hop) || is_sent_for_parent(state, leg, hop) ||
+      (precedes_known_message(leg, hop) || is_sent_for_parent(state, leg, hop) ||
        is_sent_for_open_side(state, leg, hop)))
     evidence.sender = ReuseEvidence::Sender::kOpenAttempt;
   if (decide_reuse(evidence) == Reuse::kSameCall) return leg;

@@ -71,7 +71,7 @@ void ChannelHandler::add_remote_channels(const pb::SignalingItem& item) {
     remote_channels_.refresh_value(key, state_.now) = announcement;
   remote_channels_.expire_values(state_.now);
   // Later, the lookup of a message may have ended without a gap.
-  if (state_.now < item.time() + kMaxHepDelay && item.time() >= state_.options.state_start)
+  if (state_.now < item.time() + kAssumedHepDelay && item.time() >= state_.options.state_start)
     set_receipt(state_.add_record(announcement.leg, item.time()), kChannelBindingKey);
 }
 

@@ -199,7 +199,6 @@ class DialogUpdate {
     Attempt& attempt =
         leg_.attempts.emplace_back(Attempt{transaction_, hop_.source.endpoint, hop_.destination.endpoint,
                                            hop_.source.host, hop_.destination.host, state_.now});
-    attempt.start_delay = hop_.copy_delay;
     attempt.has_request = message_.is_request();
     attempt.sequence_number = message_.sequence_number;
     if (message_.is_request() && !message_.contact.empty())
@@ -279,7 +278,7 @@ class DialogUpdate {
     if (message_.status < 200) return;
 
     end_attempt(state_, leg_, attempt);
-    attempt.end_delay = event_.hop.copy_delay;
+    attempt.end_delay = event_.hop.send_time.get_nominal_delay();
     (is_success ? attempt.answer_tag_hash : attempt.rejection_tag_hash) = event_.tag_hash;
     // A host that has sent its final response gives up the attempts that it made. A B2BUA can answer first.
     for (Attempt& other : leg_.attempts) {

@@ -99,20 +99,9 @@ void link_by_tags(TrackerState& state, Leg& leg, const SipEvent& event) {
   link_legs(state, is_child ? leg : *origin, is_child ? *origin : leg, get_rule_name(kFromTag));
 }
 
-void record_termination(const TrackerState& state, Leg& leg, const SipEvent& event) {
-  using enum SipMethod;
-  const SipMessage& message = event.message;
-  const bool is_termination = message.is_request() ? message.method == kBye || message.method == kCancel
-                                                   : message.method == kInvite && message.status >= 400 &&
-                                                         message.status != 487 && leg.answered_at == 0;
-  if (message.is_initial_invite() && leg.end != 0) leg.termination = {};
-  if (is_termination && leg.end == 0) leg.termination = {state.now, event.hop.copy_delay};
-}
-
 }  // namespace
 
 void link_by_message(TrackerState& state, Leg& leg, const SipEvent& event) {
-  record_termination(state, leg, event);
   link_by_tags(state, leg, event);
   if (may_lack_link(state, leg)) link_forwarded_message(state, leg, event);
 }

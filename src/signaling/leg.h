@@ -35,7 +35,7 @@ struct Attempt {
   uint64_t rejection_tag_hash = 0;       // Of the To tag in a final response other than 2xx.
   uint64_t answer_tag_hash = 0;          // Of the To tag in the first 2xx.
   std::vector<SdpMedia> repeated_offer;  // If `is_repeated`, or if a 2xx can outlast its negotiation.
-  Duration end_delay = 0;                // The Hop::copy_delay of the final response.
+  Duration end_delay = 0;                // The nominal delay of the final response.
   Timestamp bye_time = 0;                // Of the first BYE between its hosts in the dialog of its answer.
   uint64_t contact_hash = 0;             // Of the INVITE's Contact, or 0.
   uint32_t branch_key = 0;               // See get_branch_key.
@@ -43,18 +43,16 @@ struct Attempt {
   bool has_ack = false;                  // Between its hosts, in the dialog of its answer.
   bool outlasts_dialogs = false;    // Its server ended a dialog of its own while this attempt was pending.
   bool is_side_terminated = false;  // A BYE has ended this side of a B2BUA with the same tags on both.
-  Duration start_delay = 0;         // The Hop::copy_delay of the first message.
 
   bool is_pending() const { return end == 0; }
-  // True if it was pending when a HEP copy that was captured at `now`, `copy_delay` late, was sent.
-  bool was_pending(Timestamp now, Duration copy_delay) const {
-    return is_pending() || (copy_delay != 0 && now - copy_delay < end - end_delay);
+  bool was_pending(const SendTime& time) const {
+    return is_pending() || (time.get_nominal_delay() != 0 && time.get_nominal_time() < end - end_delay);
   }
   void serialize(auto& archive) {
     archive(transaction, source, destination, source_host, destination_host, start, end, deadline, status,
             has_request, is_repeated, sequence_number, rejection_tag_hash, answer_tag_hash, repeated_offer,
             end_delay, bye_time, contact_hash, branch_key, side, has_ack, outlasts_dialogs,
-            is_side_terminated, start_delay);
+            is_side_terminated);
   }
 };
 
@@ -111,11 +109,10 @@ struct SdpBinding {
   IpAddress signaling_address;
   TimeRange range;
   Timestamp answer_time = 0;
-  uint16_t format_index = 0;            // In Leg::media_formats.
-  uint16_t hep_delay_milliseconds = 0;  // See HepOrigin.
-  bool is_hep_copy = false;
+  HepOrigin hep;
+  uint16_t format_index = 0;  // In Leg::media_formats.
   bool is_ended_by_message = false;
-  std::array<uint8_t, 4> padding = {};
+  std::array<uint8_t, 7> padding = {};
   bool is_relay_port = false;
   bool is_originated = false;
   bool is_start_missed = false;
@@ -179,7 +176,8 @@ struct OpenGap {
     kMissingCopy,
     kEncryptedSession,
     kMissingMessage,
-    kUnannouncedPort
+    kUnannouncedPort,
+    kLateCopy
   };
 
   Kind kind = Kind::kLimitExceeded;
@@ -187,6 +185,12 @@ struct OpenGap {
   NodeId node = kThisNode;  // The node that lacks packets.
   uint64_t key = 0;         // Its GapRecord.key, while it is published and can be withdrawn.
 
+  // True if a late message or HEP copy can yet show the messages that it stands for.
+  bool can_be_disproved() const {
+    using enum Kind;
+    return kind == kEncryptedIncomingHop || kind == kEncryptedOutgoingHop || kind == kMissingCopy ||
+           kind == kMissingMessage || kind == kEncryptedSession;
+  }
   void serialize(auto& archive) { archive(kind, start, node, key); }
 };
 
@@ -206,6 +210,12 @@ struct Ancestry {
   void serialize(auto& archive) { archive(root, link_time, depth); }
 };
 
+// When a call last took a relay command with SDP, or a child.
+struct SetupTime {
+  Timestamp timestamp = 0;  // That a HEP copy would have had then, or 0 without a setup.
+  Duration clock_lead = 0;  // Of the HEP sender, as far as the first setup shows it.
+};
+
 // An earlier call with the id of a leg. On a relay it is an earlier session, which may be of the same call.
 struct PreviousCall {
   LegIdentity identity;
@@ -220,14 +230,16 @@ struct PreviousCall {
   // Unless kNoNode, the next call began during the setup of this one, and is a part of it if this host
   // continues one of its dialogs.
   HostId caller_host = kNoNode;
-  // For LateCopies.
+  // For late_reuse.h.
+  SetupTime last_setup;
+  Timestamp copy_time = 0;  // When the HEP copy of its INVITE was captured, or 0.
   bool lacks_sip = false;
   std::vector<uint32_t> missing_forwarded_keys;  // As in CopyEvidence.
   uint64_t incoming_gap_key = 0;                 // Of its OpenGap::Kind::kEncryptedIncomingHop, or 0.
 
   void serialize(auto& archive) {
-    archive(identity, range, keys, is_merged, last_signaling_time, lacks_sip, missing_forwarded_keys,
-            incoming_gap_key, is_answered, open_state, caller_host);
+    archive(identity, range, keys, is_merged, last_signaling_time, lacks_sip, last_setup, copy_time,
+            missing_forwarded_keys, incoming_gap_key, is_answered, open_state, caller_host);
   }
 };
 
@@ -286,13 +298,6 @@ struct ReceivedMessage {
   Timestamp time = 0;
 
   void serialize(auto& archive) { archive(message_hash, route_hash, time); }
-};
-
-struct MessageTime {
-  Timestamp time = 0;       // Of its capture, or 0 without a message.
-  Duration copy_delay = 0;  // See Hop::copy_delay.
-
-  void serialize(auto& archive) { archive(time, copy_delay); }
 };
 
 enum class Admission : uint8_t { kUndecided, kAdmitted, kShed };
@@ -383,7 +388,6 @@ struct LegLinkEvidence {
   std::vector<LegId> unproved_children;  // The latest legs whose `parent_candidates` are all in this call.
   std::vector<LinkKey> unmatched_keys;   // Of a sent INVITE, whose parent a late HEP copy may yet show.
   ReceivedMessage last_received;
-  MessageTime termination;          // The latest CANCEL, rejection or BYE up to the end of the leg.
   bool has_link_gap = false;        // It has a gap unless it gets a parent.
   uint64_t sdp_origin_hash = 0;     // Of the "o=" line in the first or latest received initial INVITE.
   bool has_constant_media = false;  // Another call has had the same pair of media addresses at the same time.
@@ -395,7 +399,7 @@ struct LegLinkEvidence {
       0;  // The LinkKey::key that names the failed first leg whose call it has continued.
 
   void serialize(auto& archive) {
-    archive(parent_candidates, unproved_children, unmatched_keys, last_received, termination, has_link_gap,
+    archive(parent_candidates, unproved_children, unmatched_keys, last_received, has_link_gap,
             sdp_origin_hash, has_constant_media, has_shared_tags, is_recording_session, replaced_party,
             has_retry, failed_leg_key);
   }
@@ -459,9 +463,14 @@ struct LegPublication {
 struct LegCopyTimes {
   bool is_started_by_copy = false;  // Its first SIP message was a HEP copy.
   Duration start_delay = 0;         // See LegRecord.start_delay_milliseconds.
-  Timestamp last_send_time = 0;     // Of any SIP message, if the clock of the HEP sender is right.
+  SendTime first_copy_time;         // If `is_started_by_copy`.
+  Duration min_clock_lead = 0;      // That earlier calls with its Call-ID have shown.
+  bool has_late_copy = false;
+  Timestamp last_send_time = 0;  // Of any SIP message, if the clock of the HEP sender is right.
 
-  void serialize(auto& archive) { archive(is_started_by_copy, start_delay, last_send_time); }
+  void serialize(auto& archive) {
+    archive(is_started_by_copy, start_delay, first_copy_time, min_clock_lead, has_late_copy, last_send_time);
+  }
 };
 
 // See missing_copies.h. A key identifies a request or a final response that this node sent or received.

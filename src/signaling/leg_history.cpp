@@ -138,7 +138,7 @@ ReuseEvidence compare_message(const TrackerState& state, const Leg& leg, const S
       .start = state.now,
       .loss_end = get_loss_end(state, leg)};
   if (later.has_invite) {
-    later.attempts.push_back({hop.source.host, hop.destination.host, state.now - hop.copy_delay});
+    later.attempts.push_back({hop.source.host, hop.destination.host, hop.send_time.get_nominal_time()});
   } else if (message.method == kCancel || (message.method == kInvite && !message.is_request())) {
     later.attempts.push_back({.start = state.now});
   }

@@ -7,6 +7,7 @@
 #include "signaling/late_linking.h"
 #include "signaling/leg_records.h"
 #include "signaling/linking.h"
+#include "signaling/parent_search.h"
 #include "signaling/removed_parents.h"
 
 namespace callcap::signaling {
@@ -33,8 +34,14 @@ Duration get_answered_timeout(const TrackerState& state, const Leg& leg) {
 Timestamp get_expiry_time(const TrackerState& state, const Leg& leg) {
   if (!leg.is_active() && leg.local_bindings.empty() && leg.inherited_negotiations.empty() &&
       !leg.has_open_side()) {
+    // A delayed HEP copy can be of this leg, or of another that has its Call-ID or names it.
+    const bool awaits_copies =
+        leg.start != 0 && state.get_leg_table_use().get_utilization() <= 0.5 &&
+        (leg.has_late_copy || !state.has_all_copies(leg.last_signaling_time) ||
+         std::ranges::any_of(leg.gaps, &OpenGap::can_be_disproved) || names_unknown_parent(leg));
     return std::max(
-        std::max(leg.last_signaling_time, leg.subscription_end) + kEndedLegTimeout,
+        std::max(leg.last_signaling_time, leg.subscription_end) +
+            (awaits_copies ? kMaxRingingTime : kEndedLegTimeout),
         leg.ended_bindings.empty() ? 0 : get_retention_end(state, leg, leg.ended_bindings.back()));
   }
   // A loss of signaling may have hidden the answer.
@@ -64,8 +71,8 @@ void commit_leg(TrackerState& state, Leg& leg) {
   Timestamp time =
       std::min({get_expiry_time(state, leg), leg.get_ack_deadline(), state.now + kMaxTimerInterval});
   if (!leg.link_keys.empty()) time = std::min(time, link_expiry_time);
-  if (!leg.parent_candidates.legs.empty() && state.now < leg.start + kMaxHepDelay)
-    time = std::min(time, leg.start + kMaxHepDelay);
+  if (!leg.parent_candidates.legs.empty() && state.now < leg.start + kAssumedHepDelay)
+    time = std::min(time, leg.start + kAssumedHepDelay);
   if (leg.publication_deadline != 0) time = std::min(time, leg.publication_deadline);
   for (const Attempt& attempt : leg.attempts) {
     if (attempt.deadline != 0) time = std::min(time, attempt.deadline);

@@ -43,8 +43,6 @@ inline constexpr Duration kForwardingWindow = 500 * kMillisecond;
 inline constexpr Duration kTransactionTimeout = 32 * kSecond;
 // No retransmission of an INVITE arrives this long after its first copy.
 inline constexpr Duration kRetransmissionWindow = 40 * kSecond;
-// From a message to its HEP copy.
-inline constexpr Duration kMaxHepDelay = 30 * kSecond;
 // From the first INVITE of a call to its last attempt.
 inline constexpr Duration kMaxRingingTime = 5 * kMinute;
 // A leg is removed this long after its last packet.

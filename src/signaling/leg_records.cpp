@@ -41,7 +41,6 @@ void write_state(const TrackerState& state, const Leg& leg, pb::LegRecord& recor
   record.set_start_delay_milliseconds(leg.start_delay / kMillisecond);
   record.set_answered_at(leg.answered_at);
   record.set_end(leg.end);
-  if (leg.end != 0) record.set_end_delay_milliseconds(leg.termination.copy_delay / kMillisecond);
   if (leg.end != 0) record.set_end_reason(get_end_reason_name(leg.end_reason));
   if (leg.end != 0 || leg.answered_at != 0) record.set_final_status(leg.final_status);
   set_encrypted_outcome(leg, record);
@@ -91,14 +90,19 @@ void write_state(const TrackerState& state, const Leg& leg, pb::LegRecord& recor
   for (const NodeId node : leg.media_nodes) record.add_media_nodes(state.node_names[node]);
 }
 
-void publish_refusal(TrackerState& state, const Leg& leg, Timestamp time) {
-  // The index takes the time of a refusal for the start of its leg, however late a peer delivered it.
-  if (leg.id == leg.ancestry.root) time = std::min(time, leg.call_start + kTransactionTimeout);
+pb::ShedRecord& add_shed_record(TrackerState& state, const Leg& leg, Timestamp time) {
   pb::Record& record = state.add_record(leg.id, time);
   record.set_node(state.node_names[leg.refusing_node]);
   pb::ShedRecord& shed = *record.mutable_shed();
   shed.set_call_id(escape_invalid_utf8(leg.call_id));
   shed.set_reason(leg.refusal_reason);
+  return shed;
+}
+
+void publish_refusal(TrackerState& state, const Leg& leg, Timestamp time) {
+  // The index takes the time of a refusal for the start of its leg, however late a peer delivered it.
+  if (leg.id == leg.ancestry.root) time = std::min(time, leg.call_start + kTransactionTimeout);
+  pb::ShedRecord& shed = add_shed_record(state, leg, time);
   shed.set_from_number(escape_invalid_utf8(leg.from_number));
   shed.set_to_number(escape_invalid_utf8(leg.to_number));
   if (!leg.has_sip || leg.is_start_missed) return;
@@ -174,6 +178,9 @@ GapDescription describe_gap(OpenGap::Kind kind) {
     case OpenGap::Kind::kUnannouncedPort:
       return {GapReason::kAmbiguous,
               "the caller's NAT exchanged media with a port that is in no captured SDP"};
+    case OpenGap::Kind::kLateCopy:
+      return {GapReason::kLateCopy,
+              "a HEP copy is late or its sender's clock is wrong, which may hide media or a leg", true};
     case OpenGap::Kind::kGatewayControl:
       return {GapReason::kUndecodedTraffic, "H.248 messages during the setup may control this call", true};
     case OpenGap::Kind::kLimitExceeded:
@@ -236,12 +243,8 @@ bool is_disproved(const TrackerState& state, const Leg& leg, OpenGap::Kind kind)
 }
 
 void publish_open_gap(TrackerState& state, const Leg& leg, OpenGap& gap) {
-  using enum OpenGap::Kind;
-  const bool can_be_disproved = gap.kind == kEncryptedIncomingHop || gap.kind == kEncryptedOutgoingHop ||
-                                gap.kind == kMissingCopy || gap.kind == kMissingMessage ||
-                                gap.kind == kEncryptedSession;
   if (is_disproved(state, leg, gap.kind)) return;
-  if (can_be_disproved && gap.key == 0)
+  if (gap.can_be_disproved() && gap.key == 0)
     gap.key = state.make_key(state.options.node, leg.id, gap.kind, state.now);
   const Duration tail = has_unknown_end(leg) ? kAnsweredLegTimeout : kTransactionTimeout;
   const TimeRange range = {gap.start, leg.end == 0 ? state.now : leg.end + tail};
@@ -293,6 +296,12 @@ void publish_leg(TrackerState& state, Leg& leg) {
     write_state(state, leg, *state.add_record(leg.id, time).mutable_leg_state());
   withdraw_disproved_gaps(state, leg);
   for (OpenGap& gap : leg.gaps) publish_open_gap(state, leg, gap);
+}
+
+void publish_earlier_refusal(TrackerState& state, const Leg& leg, Timestamp start, Timestamp invite_time) {
+  pb::ShedRecord& shed = add_shed_record(state, leg, start);
+  shed.set_invite_time(invite_time);
+  if (invite_time != 0) shed.set_invite_node(state.options.node);
 }
 
 void publish_link(TrackerState& state, const Leg& leg, const Leg& other, pb::LinkRecord::Relation relation,

@@ -13,6 +13,9 @@ void publish_leg(TrackerState& state, Leg& leg);
 // Returns the pb::LegRecord that publish_leg would output.
 std::string serialize_leg_state(const TrackerState& state, const Leg& leg);
 
+// Gives the refusal of `leg` to the earlier call with its id that began at `start`. `invite_time` can be 0.
+void publish_earlier_refusal(TrackerState& state, const Leg& leg, Timestamp start, Timestamp invite_time);
+
 // Publishes the link in the rows of both legs. `relation` is that of `other` to `leg`.
 void publish_link(TrackerState& state, const Leg& leg, const Leg& other, pb::LinkRecord::Relation relation,
                   std::string_view evidence);

@@ -115,9 +115,7 @@ void discard_outlived_candidates(TrackerState& state, Leg& leg) {
     const Leg* other = state.legs.find_leg(id);
     if (!other || other->answered_at == 0 || other->answered_at >= leg.start || other->end == 0) return false;
     if (leg.end == 0) return !leg.is_started_by_copy && state.now >= other->end + kForwardingWindow;
-    const Duration interval = leg.end - other->end;
-    return interval >= kForwardingWindow && std::abs(interval - leg.termination.copy_delay +
-                                                     other->termination.copy_delay) >= kForwardingWindow;
+    return !leg.has_late_copy && leg.end >= other->end + kForwardingWindow;
   };
   if (ids.empty() || !is_from_tag(key.rule) || state.signaling_loss_end >= leg.start ||
       !state.options.linking.link_headers.empty() || !std::ranges::all_of(ids, is_outlived))

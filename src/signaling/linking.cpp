@@ -4,6 +4,7 @@
 #include "records/conversions.h"
 #include "records/links.h"
 #include "signaling/call_identity.h"
+#include "signaling/late_reuse.h"
 #include "signaling/leg_lifetime.h"
 #include "signaling/leg_records.h"
 #include "signaling/link_gaps.h"
@@ -82,7 +83,7 @@ void link_sent_leg(TrackerState& state, Leg& leg, const SipEvent& event, const I
 
 // The HEP copy of a received INVITE, which is in `event`, can follow the INVITEs that it caused.
 void link_earlier_children(TrackerState& state, Leg& leg, const SipEvent& event) {
-  const Timestamp send_time = state.now - event.hop.copy_delay;
+  const Timestamp send_time = event.hop.send_time.get_nominal_time();
   std::map<LegId, Leg*> children;
   for (const uint64_t key : extract_invite_keys(state, event).own_keys) {
     for (const LegIndex* index : {&state.legs.get_link_index(), &state.legs.get_expired_link_index()}) {
@@ -91,7 +92,7 @@ void link_earlier_children(TrackerState& state, Leg& leg, const SipEvent& event)
   }
   for (const auto& [id, child] : children) {
     if (child->ancestry.depth > 0 || id == leg.ancestry.root || child->attempts.empty() ||
-        child->start + kMaxHepDelay < state.now)
+        child->start + kOrderingMargin < std::min(event.hop.send_time.earliest, state.now - kAssumedHepDelay))
       continue;
     const bool follows_invite = child->start > send_time - kOrderingMargin;
     // A fast clock hides the delay of the copy.
@@ -123,8 +124,11 @@ void link_earlier_children(TrackerState& state, Leg& leg, const SipEvent& event)
     link_sent_leg(state, *child, sent, {.parent_keys = child->unmatched_keys});
     if (child->parents != std::vector{leg.id}) continue;
     withdraw_candidate_gaps(state, *child);
-    if (follows_invite)
-      backdate_start(leg, std::max(send_time, child->start - kOrderingMargin), /*is_confirmed=*/true);
+    // The child shows that the copy was late, even if a fast clock hides that.
+    if (child->start + kMaxOnTimeDelay + kOrderingMargin < state.now)
+      mark_late_copy(state, leg, child->start - kForwardingWindow);
+    backdate_start(leg, std::max(std::min(send_time, child->start), child->start - kOrderingMargin),
+                   /*is_confirmed=*/true);
   }
 }
 
@@ -163,7 +167,7 @@ bool has_credentials(const SipMessage& message) {
 }
 
 // True if the response to `attempt` asked its client for the INVITE in `event` (RFC 3261, section 8.1.3).
-bool is_requested_retry(const TrackerState& state, const Attempt& attempt, const SipEvent& event) {
+bool is_requested_retry(const Attempt& attempt, const SipEvent& event) {
   const Hop& hop = event.hop;
   const bool is_challenge = attempt.status == 401 || attempt.status == 407;
   const bool is_requested = attempt.status / 100 == 3 || ((is_challenge || attempt.status == 422) &&
@@ -171,7 +175,7 @@ bool is_requested_retry(const TrackerState& state, const Attempt& attempt, const
   if (!is_requested || attempt.source_host != hop.source.host) return false;
   const Duration window =
       is_challenge && has_credentials(event.message) ? kTransactionTimeout : kForwardingWindow;
-  return state.now - hop.copy_delay <= attempt.end - attempt.end_delay + window;
+  return hop.send_time.get_nominal_time() <= attempt.end - attempt.end_delay + window;
 }
 
 // Some clients keep the Call-ID in a retry, but not the From tag.
@@ -181,7 +185,7 @@ void link_retry(TrackerState& state, Leg& leg, const SipEvent& event) {
     const auto last_attempt = std::ranges::find(other->attempts.rbegin(), other->attempts.rend(),
                                                 event.hop.source.host, &Attempt::source_host);
     return other == &leg || other->has_retry || other->answered_at != 0 || !has_same_numbers(leg, *other) ||
-           last_attempt == other->attempts.rend() || !is_requested_retry(state, *last_attempt, event);
+           last_attempt == other->attempts.rend() || !is_requested_retry(*last_attempt, event);
   });
   if (legs.size() != 1) return;
   legs[0]->has_retry = true;
@@ -216,7 +220,7 @@ void link_new_leg(TrackerState& state, Leg& leg, const SipEvent& event, const In
   }
   if (event.hop.is_sent_locally()) link_sent_leg(state, leg, event, keys);
   link_retry(state, leg, event);
-  const Timestamp send_time = state.now - event.hop.copy_delay;
+  const Timestamp send_time = event.hop.send_time.get_nominal_time();
   if (Leg* replaced = find_named_dialog(state, keys.replaced_dialog, send_time)) {
     leg.replaced_party = get_replaced_party(*replaced, keys.replaced_dialog);
     // A later hop can report the link before this node reads the INVITE, and then fail to publish it.

@@ -30,7 +30,7 @@ ParentEvidence find_evidence(const TrackerState& state, const Leg& parent, const
   bool has_left_cluster = false, has_reached_source = false;
   for (const Attempt& attempt : parent.attempts) {
     const bool was_pending = attempt.is_pending() || attempt.end + kOrderingMargin > invite.send_time();
-    if (attempt.source_host != kThisNode || attempt.start > invite.send_time() + kMaxHepDelay ||
+    if (attempt.source_host != kThisNode || attempt.start > invite.send_time() + kAssumedHepDelay ||
         state.topology->find_owner(attempt.destination.address, attempt.start) ||
         !(was_pending ||
           (attempt.status / 100 == 2 && (parent.is_active() || parent.end > invite.send_time()))))
@@ -104,7 +104,7 @@ void link_returned_leg(TrackerState& state, Leg& leg, const SipEvent& event, con
   invite.set_source(encode_endpoint(event.hop.source.endpoint));
   invite.set_from_suffix(get_number_suffix(leg.from_number));
   invite.set_to_suffix(get_number_suffix(leg.to_number));
-  invite.set_send_time(state.now - event.hop.copy_delay);
+  invite.set_send_time(event.hop.send_time.get_nominal_time());
   if (const NamedLegs candidates = find_candidates(state, invite); !candidates.legs.empty())
     apply_candidates(state, leg, candidates, invite.send_time());
   if (leg.ancestry.depth > 0) return;
@@ -126,7 +126,7 @@ void keep_for_returned_legs(TrackerState& state, Leg& leg) {
 
 void link_remote_returned_leg(TrackerState& state, NodeId sender, const pb::SignalingItem& item) {
   const pb::ReturnedInvite& invite = item.returned_invite();
-  if (!TimeRange{0, kMaxTimestamp - kMaxHepDelay}.contains(invite.send_time())) return;
+  if (!TimeRange{0, kMaxTimestamp - kAssumedHepDelay}.contains(invite.send_time())) return;
   NamedLegs candidates = find_candidates(state, invite);
   // A later call can have the Call-ID.
   std::erase_if(candidates.legs,

@@ -83,7 +83,7 @@ bool is_known_constant(const TrackerState& state, const Leg& parent, const LinkK
   // The children of `parent` can precede the HEP copy of its INVITE.
   const Duration margin = use->caller_key == state.make_key(get_number_suffix(parent.from_number))
                               ? kMaxRingingTime
-                          : parent.is_started_by_copy ? kMaxHepDelay
+                          : parent.is_started_by_copy ? kAssumedHepDelay
                                                       : kOrderingMargin;
   return use->time + margin < parent.call_start;
 }
@@ -118,10 +118,8 @@ bool may_be_other_call(const TrackerState& state, const Leg& child, const Leg& p
 bool holds_media_port(const TrackerState& state, const Leg& leg, const Leg& other) {
   if (leg.last_signaling_time <= state.signaling_loss_end) return false;
   // The copy with the Call-ID that `other` names may be yet to come.
-  const auto names_parent = [](const LinkKey& key) { return key.rule != kCallId && names_call_id(key.rule); };
   return !leg.is_started_by_copy ||
-         (leg.start_delay == 0 && state.hep_delay.get_last_send_time() > other.start &&
-          std::ranges::none_of(other.unmatched_keys, names_parent));
+         (leg.start_delay == 0 && state.last_copy_time > other.start && !names_unknown_parent(other));
 }
 
 linking::Candidate describe_candidate(const TrackerState& state, const Leg& child, const Leg& parent,
@@ -178,7 +176,7 @@ class ParentSearch {
     if (key_.rule == kNumber) return list_legs_with_numbers();
     std::vector<Leg*> legs = state_.legs.get_link_index().find_legs(key_.key);
     std::erase_if(legs, [&](const Leg* leg) { return !leg->is_active() || !may_be_parent(*leg); });
-    if (legs.empty() && hop_.copy_delay != 0) legs = list_ended_candidates();
+    if (legs.empty() && hop_.send_time.get_nominal_delay() != 0) legs = list_ended_candidates();
     if (legs.empty() && is_from_tag(key_.rule)) return list_answered_legs();
     if (!legs.empty() && names_call_id(key_.rule)) eliminate_other_uses(legs);
     return legs;
@@ -235,7 +233,7 @@ class ParentSearch {
   // Returns the legs that were in progress when the late copy was sent. The delay can be a clock error, so a
   // value that may be a constant needs equal numbers.
   std::vector<Leg*> list_ended_candidates() const {
-    const Timestamp send_time = state_.now - hop_.copy_delay;
+    const Timestamp send_time = hop_.send_time.get_nominal_time();
     std::vector<Leg*> legs;
     for (Leg* leg : list_ended_legs()) {
       const TimeRange lifetime = {leg->start - leg->start_delay - kOrderingMargin, leg->last_send_time};
@@ -246,12 +244,12 @@ class ParentSearch {
     return legs;
   }
 
-  // With a wrong clock, a copy can have been sent at any time in the last kMaxHepDelay.
+  // With a wrong clock, a copy can have been sent at any time in the last kAssumedHepDelay.
   std::vector<Leg*> list_recently_ended_legs() const {
     std::vector<Leg*> legs = list_ended_legs();
     std::erase_if(legs, [&](const Leg* leg) {
-      return leg == &child_ || leg->end + kMaxHepDelay < state_.now || !has_received_invite(*leg, false) ||
-             !may_link_without_times(state_, child_, *leg, key_);
+      return leg == &child_ || leg->end < std::min(hop_.send_time.earliest, state_.now - kAssumedHepDelay) ||
+             !has_received_invite(*leg, false) || !may_link_without_times(state_, child_, *leg, key_);
     });
     return legs;
   }
@@ -268,8 +266,7 @@ class ParentSearch {
   bool has_received_invite(const Leg& leg, bool requires_pending) const {
     // The delay of a HEP copy can be a clock error, so it counts only with equal numbers.
     const auto is_pending = [&](const Attempt& attempt) {
-      return attempt.is_pending() ||
-             (attempt.was_pending(state_.now, hop_.copy_delay) && has_same_numbers(child_, leg));
+      return attempt.is_pending() || (attempt.was_pending(hop_.send_time) && has_same_numbers(child_, leg));
     };
     return std::ranges::any_of(leg.attempts, [&](const Attempt& attempt) {
       return attempt.destination_host == hop_.source.host && (is_pending(attempt) || !requires_pending) &&
@@ -452,13 +449,28 @@ bool is_one_call(const std::vector<Leg*>& legs) {
                              [&](const Leg* leg) { return leg->ancestry.root == legs[0]->ancestry.root; });
 }
 
+bool names_unknown_parent(const Leg& leg) {
+  return std::ranges::any_of(
+      leg.unmatched_keys, [](const LinkKey& key) { return key.rule != kCallId && names_call_id(key.rule); });
+}
+
 bool awaits_late_copies(const TrackerState& state, const Leg& child, const Leg& parent, const LinkKey& key) {
   if (!names_call_id(key.rule) || !parent.is_started_by_copy || child.is_started_by_copy ||
-      state.now >= child.start + kMaxHepDelay)
+      state.has_all_copies(child.start))
     return false;
+  const auto follows_time = [&](Timestamp time) {
+    return TimeRange{-kOrderingMargin, kForwardingWindow}.contains(child.start - time);
+  };
+  const SendTime& invite_time = parent.first_copy_time;
+  const bool is_reused =
+      !parent.previous_calls.empty() || state.legs.get_alias_index().count_legs(parent.id.call_id_hash) > 1;
+  // Of several calls with the Call-ID, only a matching start selects one whose times prove nothing.
+  if (parent.has_late_copy && (is_reused || follows_time(invite_time.latest)))
+    return !follows_time(invite_time.timestamp) && !follows_time(invite_time.latest);
+  // If another call turns out to have the Call-ID, shed_overlapping_calls undoes the link.
+  if (!is_reused && state.now >= child.start + kAssumedHepDelay) return false;
   if (parent.answered_at != 0) return parent.last_send_time < child.start;
-  const bool is_late = parent.start_delay != 0;
-  return is_late && parent.last_send_time + kForwardingWindow < child.start;
+  return parent.has_late_copy && parent.last_send_time + kForwardingWindow < child.start;
 }
 
 bool may_link_without_times(const TrackerState& state, const Leg& child, const Leg& parent,

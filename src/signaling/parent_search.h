@@ -25,6 +25,8 @@ bool is_bridged_parent(const TrackerState& state, const Leg& child, const Leg& p
 // True if `host` originated `parent`, which has failed.
 bool is_failed_first_leg(const Leg& parent, HostId host);
 bool is_one_call(const std::vector<Leg*>& legs);
+// True if the INVITE of `leg` named the Call-ID of a parent that this node did not know.
+bool names_unknown_parent(const Leg& leg);
 // True if HEP copies may yet show that `parent` had ended, and that `key` of `child` names the next call with
 // its Call-ID.
 bool awaits_late_copies(const TrackerState& state, const Leg& child, const Leg& parent, const LinkKey& key);

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "signaling/dialogs.h"
+#include "signaling/late_reuse.h"
 
 namespace callcap::signaling {
 namespace {
@@ -31,6 +32,8 @@ void add_previous_call(const TrackerState& state, Leg& leg) {
     calls.erase(calls.begin());
   PreviousCall call{leg.get_packet_identity(), {leg.start, state.now}};
   call.last_signaling_time = leg.last_signaling_time;
+  call.last_setup = find_last_setup(state, leg);
+  call.copy_time = leg.first_copy_time.latest;
   call.lacks_sip = !leg.has_sip;
   call.missing_forwarded_keys = leg.copy_evidence.missing_forwarded_keys;
   for (const OpenGap& gap : leg.gaps) {
@@ -78,9 +81,10 @@ PreviousCall* find_previous_call(const TrackerState& state, Leg& leg, const SipM
   // The transaction decides first, because the callee may reuse its tag too. A device can repeat both.
   PreviousCall* call = find_previous_call_by_key(leg, transaction);
   if (call && message.is_initial_invite())
-    return state.now <= call->range.end + kRetransmissionWindow ? call : nullptr;
+    return state.now <= std::max(call->range.end, call->copy_time) + kRetransmissionWindow ? call : nullptr;
   const bool is_retransmission =
-      call && state.now <= call->range.end + kRetransmissionWindow && !repeats_branch(leg, *call);
+      call && state.now <= std::max(call->range.end, call->copy_time) + kRetransmissionWindow &&
+      !repeats_branch(leg, *call);
   if (is_retransmission) return call;
   if (message.is_initial_invite() || has_key(leg, tag_hash)) return nullptr;
   PreviousCall* tag_call = find_previous_call_by_key(leg, tag_hash);

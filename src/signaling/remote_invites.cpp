@@ -49,7 +49,7 @@ void RemoteInvites::add_peer_item(const pb::SignalingItem& item) {
     std::vector<Leg*> legs = state_.legs.get_link_index().find_legs(local_key);
     std::ranges::copy(state_.legs.get_expired_link_index().find_legs(local_key), std::back_inserter(legs));
     for (const Leg* leg : legs) {
-      if (!is_sent && (!leg->parents.empty() || leg->start + kMaxHepDelay < invite.start)) continue;
+      if (!is_sent && (!leg->parents.empty() || leg->start + kAssumedHepDelay < invite.start)) continue;
       // A parent can have several children, but a value that several received legs have is a constant.
       const bool lacks_other_side =
           !is_sent || (legs.size() == 1 && leg->children.empty() && !leg->is_transit);
@@ -67,7 +67,7 @@ void RemoteInvites::publish_gaps(const Leg& leg, const Invite& invite) {
   const Leg* known = state_.legs.find_leg(invite.leg);
   if (known && known->has_sip) return;
   const Leg remote{.id = invite.leg, .start = invite.start};
-  const TimeRange range = {std::min(leg.start, invite.start - kMaxHepDelay), state_.now + 1};
+  const TimeRange range = {std::min(leg.start, invite.start - kAssumedHepDelay), state_.now + 1};
   publish_gap(state_, leg, range, kUnlinkedLegReason, kMessage, remote.id);
   publish_gap(state_, remote, range, kUnlinkedLegReason, kMessage, leg.id);
 }

@@ -13,6 +13,7 @@
 #include "signaling/indirect_hops.h"
 #include "signaling/inherited_dialogs.h"
 #include "signaling/late_linking.h"
+#include "signaling/late_reuse.h"
 #include "signaling/leg_history.h"
 #include "signaling/leg_lifetime.h"
 #include "signaling/leg_records.h"
@@ -73,7 +74,8 @@ void start_sip(TrackerState& state, Leg& leg, const SipEvent& event) {
   leg.to_number = get_sip_user(is_from_caller ? message.to : message.from).substr(0, kMaxNameSize);
   if (leg.start == 0) leg.start = state.now;
   leg.is_started_by_copy = event.hop.is_hep_copy;
-  backdate_start(leg, state.now - event.hop.copy_delay, /*is_confirmed=*/false);
+  if (leg.is_started_by_copy) leg.first_copy_time = event.hop.send_time;
+  backdate_start(leg, event.hop.send_time.get_nominal_time(), /*is_confirmed=*/false);
   leg.end = 0;
   leg.dialogs.clear();
   set_first_message(state, leg, event);
@@ -385,8 +387,9 @@ void apply_message(TrackerState& state, const DialogMatch& match, const SipMessa
                        match.tag_hash,
                        parse_sdp(get_whole_lines(bodies.early_session))};
   leg.last_signaling_time = state.now;
-  leg.last_send_time = std::max(leg.last_send_time, state.now - hop.copy_delay);
-  if (hop.is_hep_copy) state.hep_delay.add_copy(state.now, hop.copy_delay);
+  leg.last_send_time = std::max(leg.last_send_time, hop.send_time.get_nominal_time());
+  if (hop.is_hep_copy) state.last_copy_time = hop.send_time.get_nominal_time();
+  if (hop.send_time.is_late()) mark_late_copy(state, leg, hop.send_time.earliest);
   if (!leg.has_sip) start_sip(state, leg, event);
   if (continues_earlier_setup(leg, event) && std::exchange(leg.first_tag_hash, 0) != 0)
     state.mark_changed(leg);
@@ -438,7 +441,7 @@ void apply_message(TrackerState& state, const DialogMatch& match, const SipMessa
   check_description(state, leg, event.description);
   check_description(state, leg, event.early_session);
   if (may_change_media(event) || has_ended_inherited_media || leg.negotiations.size() != negotiation_count)
-    update_bindings(state, leg, {hop.is_hep_copy, static_cast<uint16_t>(hop.copy_delay / kMillisecond)});
+    update_bindings(state, leg, make_hep_origin(hop.hep_sender_key, hop.send_time));
   end_bypassed_bindings(state, leg);
   commit_leg(state, leg);
 }

@@ -14,7 +14,7 @@
 #include "signaling/decryption_gaps.h"
 #include "signaling/dialog_tags.h"
 #include "signaling/inherited_dialogs.h"
-#include "signaling/late_copies.h"
+#include "signaling/late_reuse.h"
 #include "signaling/leg_lifetime.h"
 #include "signaling/leg_records.h"
 #include "signaling/linking.h"
@@ -117,6 +117,7 @@ class Tracker::Implementation : public SignalingSink {
     sip_moves_.apply_due_moves(time);
     relays_.report_missing_replies(time - kSecond);
     input_.advance_time(time);
+    state_.hep_coverage = input_.get_hep_coverage();
     lookup_.advance_time(time);
     link_early_invites();
     turn_.report_traffic(time);
@@ -148,7 +149,7 @@ class Tracker::Implementation : public SignalingSink {
 
   void serialize(auto& archive) {
     archive(input_, relays_, gateways_, history_, shared_gaps_, channels_, undecoded_, sip_moves_, lookup_,
-            turn_, remote_invites_, late_copies_, early_invites_, decryption_gaps_);
+            turn_, remote_invites_, early_invites_, decryption_gaps_);
   }
 
  private:
@@ -235,9 +236,8 @@ class Tracker::Implementation : public SignalingSink {
     if (!sip && !control) return {};
     Hop hop = state_.resolve_hop(message.source, message.destination, message.direction);
     hop.is_hep_copy = is_hep_copy;
-    if (is_hep_copy)
-      hop.copy_delay =
-          state_.hep_delay.measure_delay(state_.make_key(event.hep_sender), event.hep_timestamp, state_.now);
+    hop.send_time = event.send_time;
+    hop.hep_sender_key = event.hep_sender_key;
     if (sip) sip_moves_.add_message(hop);
     if (sip) {
       const size_t size = sip->header_size == 0 ? text.size() : sip->header_size + sip->body.size();
@@ -247,7 +247,11 @@ class Tracker::Implementation : public SignalingSink {
       }
       const bool is_complete = message.is_complete || size < text.size();
       const auto& normalized = normalize_dialog_tags(state_, *sip);
-      if (is_hep_copy && sip->is_initial_invite()) late_copies_.prepare_invite(normalized, hop);
+      if (Leg* leg = event.is_duplicate() && event.send_time.is_late() ? state_.find_message_leg(normalized)
+                                                                       : nullptr)
+        return {size, make_owner(leg, find_previous_call(state_, *leg, normalized))};
+      const bool is_unmatched_invite =
+          is_hep_copy && sip->is_initial_invite() && !join_forwarded_invite(state_, normalized, hop);
       const MessageOwner owner = handle_sip_message(state_, normalized, hop, is_complete);
       if (owner.kind == MessageOwner::Kind::kCall) channels_.add_channels(owner.leg, sip->body);
       if (Leg* leg = sip->method == SipMethod::kRefer || sip->method == SipMethod::kOther
@@ -256,7 +260,9 @@ class Tracker::Implementation : public SignalingSink {
           leg && leg->start == owner.leg_start)
         update_refer_subscription(state_, *leg, *sip);
       if (Leg* leg = sip->is_initial_invite() ? state_.legs.find_leg(owner.leg) : nullptr) {
-        if (is_hep_copy) late_copies_.finish_invite(*leg);
+        if (is_unmatched_invite && !hop.is_tapped && hop.is_received_locally() &&
+            leg->first_copy_time.latest == state_.now)
+          shed_overlapping_calls(state_, *leg);
         remote_invites_.add_invite(*leg, *sip, hop);
       }
       if (is_hep_copy) turn_.match_leg(owner.leg);
@@ -332,7 +338,6 @@ class Tracker::Implementation : public SignalingSink {
   TurnMonitor turn_{state_};
   RemoteInvites remote_invites_{state_};
   std::map<Timestamp, std::vector<EarlyInvite>> early_invites_;  // By the time of the item.
-  LateCopies late_copies_{state_};
   UndecodedTraffic undecoded_{state_};
   SipAddressMoves sip_moves_{state_};
   PacketHistory history_{state_.options.hash_key};
@@ -442,13 +447,8 @@ void Tracker::finish_input() { implementation_->finish_input(); }
 
 TrackerOutput& Tracker::get_output() { return implementation_->get_state().output; }
 
-Timestamp Tracker::get_watermark() const {
-  const TrackerState& state = implementation_->get_state();
-  return state.hep_delay.get_watermark(state.now);
-}
-
-Timestamp Tracker::get_last_hep_time() const {
-  return implementation_->get_state().hep_delay.get_last_send_time();
+const HepCoverageBySender& Tracker::get_hep_coverage() const {
+  return implementation_->get_state().hep_coverage;
 }
 
 void Tracker::set_clock_offset(Duration offset) { implementation_->get_input().set_clock_offset(offset); }

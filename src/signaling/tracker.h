@@ -13,6 +13,7 @@
 #include "signaling/link_options.h"
 #include "signaling/media_bridge.h"
 #include "signaling/tracker_output.h"
+#include "sip_input/hep_coverage.h"
 #include "sip_input/sip_input_options.h"
 
 namespace callcap {
@@ -111,10 +112,8 @@ class Tracker {
   void set_admission(double level, uint64_t call_limit, std::string_view reason);
   // Runs the timers. Call it every 100 ms, and at the same times in a replay.
   void advance_time(Timestamp time);
-  // Returns the time before which no late HEP copy can start or end a binding, or kMaxTimestamp.
-  Timestamp get_watermark() const;
-  // The time of the SIP message in the latest HEP copy.
-  Timestamp get_last_hep_time() const;
+  // As of the latest advance_time.
+  const HepCoverageBySender& get_hep_coverage() const;
   // See Engine::set_clock_offset.
   void set_clock_offset(Duration offset);
   Duration get_clock_offset() const;

@@ -8,6 +8,7 @@
 #include "protocol/captured_packet.h"
 #include "protocol/key_hash.h"
 #include "protocol/sdp.h"
+#include "sip_input/send_time.h"
 
 namespace callcap {
 
@@ -21,16 +22,6 @@ struct LegIdentity {
   Timestamp call_start = 0;  // Later than the packets of any earlier call with the same `leg`.
 
   void serialize(auto& archive) { archive(leg, root, is_shed, call_start); }
-};
-
-// Whether a binding is known from HEP copies, which can be late or have a wrong time.
-struct HepOrigin {
-  bool is_copy = false;
-  // The copy was captured this long after the start of the binding, which is the time in the copy.
-  uint16_t delay_milliseconds = 0;
-
-  Duration get_delay() const { return delay_milliseconds * kMillisecond; }
-  void serialize(auto& archive) { archive(is_copy, delay_milliseconds); }
 };
 
 // A leg holds `local` during `range`, and exchanges media with `peer` if its port is not 0. Each node that

@@ -15,9 +15,10 @@ constexpr Duration kPublicationDelay = 500 * kMillisecond;
 constexpr Duration kCacheLifetime = 10 * kMillisecond;
 
 void serialize_scalars(auto& state, auto& archive) {
-  archive.serialize_fields(state.now, state.node_names, state.admission, state.hep_delay,
-                           state.signaling_loss_end, state.statistics, state.reported_loss, state.unreadable,
-                           state.last_isolation_time, state.link_history, state.removed_legs);
+  archive.serialize_fields(state.now, state.node_names, state.admission, state.hep_coverage,
+                           state.last_copy_time, state.signaling_loss_end, state.statistics,
+                           state.reported_loss, state.unreadable, state.last_isolation_time,
+                           state.link_history, state.removed_legs);
 }
 
 }  // namespace
@@ -31,6 +32,10 @@ NodeId TrackerState::get_node_id(const std::string& name) {
   const auto [entry, is_new] = node_ids.try_emplace(name, node_names.size());
   if (is_new) node_names.push_back(name);
   return entry->second;
+}
+
+bool TrackerState::has_all_copies(Timestamp time) const {
+  return std::ranges::all_of(hep_coverage, [&](const auto& entry) { return entry.second.watermark >= time; });
 }
 
 bool lacks_dialog_identifiers(const SipMessage& message) {
@@ -60,6 +65,7 @@ Hop TrackerState::resolve_hop(const Endpoint& source, const Endpoint& destinatio
   };
   Hop hop{resolve_end(source), resolve_end(destination)};
   hop.is_tapped = hop.source.node != kThisNode && hop.destination.node != kThisNode;
+  hop.send_time = {now, now, now};
   hop.is_egress = direction == Direction::kEgress;
   if (!hop.is_tapped || direction == Direction::kUnknown) return hop;
   // The packet is better evidence of the address's location than the times of its registrations.

@@ -7,7 +7,6 @@
 #include "linking/link_history.h"
 #include "protocol/key_hash.h"
 #include "signaling/call_admission.h"
-#include "signaling/hep_delay.h"
 #include "signaling/leg_limits.h"
 #include "signaling/leg_table.h"
 #include "signaling/removed_legs.h"
@@ -35,15 +34,17 @@ struct Hop {
   // in for every host outside the fabric.
   bool is_tapped = false;
   bool is_hep_copy = false;
-  bool is_egress = false;   // The packet left an interface of this node.
-  Duration copy_delay = 0;  // The age of a HEP copy, if the clock of its sender is right.
+  bool is_egress = false;  // The packet left an interface of this node.
+  SendTime send_time;
+  bool is_of_known_call = false;  // See join_forwarded_invite.
+  uint32_t hep_sender_key = 0;    // See SignalingEvent.
 
   bool is_sent_locally() const { return source.node == kThisNode || is_tapped; }
   bool is_received_locally() const { return destination.node == kThisNode || is_tapped; }
   bool has_floating_local_end() const {
     return !is_hep_copy && (is_egress ? source : destination).is_floating;
   }
-  Hop get_reverse() const { return {destination, source, is_tapped, is_hep_copy}; }
+  Hop get_reverse() const { return {destination, source, is_tapped, is_hep_copy, false, send_time}; }
 };
 
 // True if only the Call-ID and the transaction of `message` can identify its leg.
@@ -61,7 +62,8 @@ struct TrackerState {
   Timestamp last_isolation_time = 0;  // See Engine::report_isolation.
   TimeRange reported_loss;            // The latest range of add_loss.
   UnreadableTraffic unreadable;
-  HepDelay hep_delay;
+  HepCoverageBySender hep_coverage;  // At the latest tick.
+  Timestamp last_copy_time = 0;      // The nominal time of the latest HEP copy in a leg.
   linking::LinkHistory link_history;
   RemovedLegs removed_legs;
   TrackerStatistics statistics;
@@ -79,6 +81,8 @@ struct TrackerState {
     return make_leg_id(call_id, tag, options.hash_key);
   }
   NodeId get_node_id(const std::string& name);
+  // True if the HEP copies of all messages before `time` have arrived.
+  bool has_all_copies(Timestamp time) const;
   Hop resolve_hop(const Endpoint& source, const Endpoint& destination, Direction direction);
 
   // Returns the leg of a dialog in which either party may have the tag `from_tag`, or null.

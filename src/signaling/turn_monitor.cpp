@@ -87,7 +87,7 @@ void TurnMonitor::report_traffic(Timestamp time) {
   next_report_time_ = state_.now + kReportInterval;
   // The SDP can follow in a late HEP copy.
   std::erase_if(traffic_, [&](const auto& entry) {
-    return entry.second.has_leg || entry.second.range.end + kMaxHepDelay < state_.now;
+    return entry.second.has_leg || entry.second.range.end + kAssumedHepDelay < state_.now;
   });
 }
 
@@ -132,7 +132,7 @@ void TurnMonitor::match_address(Leg& leg, const Endpoint& address, Timestamp end
       if (key.node != kThisNode || (std::ranges::none_of(leg.local_bindings, has_client) &&
                                     std::ranges::none_of(leg.ended_bindings, had_client)))
         state_.open_gap(leg, OpenGap::Kind::kTurn,
-                        std::clamp(traffic.range.start, leg.call_start - kMaxHepDelay, leg.call_start),
+                        std::clamp(traffic.range.start, leg.call_start - kAssumedHepDelay, leg.call_start),
                         key.node);
     }
   }

@@ -9,7 +9,7 @@ namespace callcap {
 // The times for which the copies of all messages of one HEP sender have arrived on time.
 struct HepCoverage {
   Timestamp watermark = 0;  // The copies of later messages may be delayed.
-  LossHistory outages;
+  LossHistory outages;      // The copies of messages in these times can be late or missing.
 
   bool covers_range(const TimeRange& range) const {
     return range.end <= watermark && !outages.overlaps(range);

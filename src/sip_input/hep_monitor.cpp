@@ -5,8 +5,6 @@
 namespace callcap {
 namespace {
 
-// A late copy can be this old, whatever its timestamp says.
-constexpr Duration kAssumedDelay = 30 * kSecond;
 // An older timestamp is that of a clock that was never set.
 constexpr Duration kMaxDelay = kDay;
 // A server can read a record this long after its capture, or send one this long after its copy.
@@ -65,14 +63,17 @@ bool HepMonitor::match_copy(Sender& sender, const Copy& copy, Timestamp now) con
 
 HepMonitor::Timing HepMonitor::add_copy(const Copy& copy, bool is_local, Timestamp now) {
   const uint32_t key = make_sender_key(copy.sender);
-  const Timestamp age =
-      copy.timestamp == 0 ? 0 : now - (copy.timestamp - std::max<Duration>(clock_offset_, 0));
-  const SendTime late_time = {now - std::clamp(age, kAssumedDelay, kMaxDelay), now};
+  const Timestamp timestamp =
+      copy.timestamp == 0 ? now : copy.timestamp - (copy.sender == kLocalSender ? clock_offset_ : 0);
+  SendTime late_time = {std::clamp(timestamp, now - kMaxDelay, now) - kAssumedHepDelay, timestamp, now};
   if (senders_.size() == kMaxSenderCount && !senders_.contains(key)) return {late_time, key};
   const auto [entry, is_new] = senders_.try_emplace(key);
   Sender& sender = entry->second;
   if (is_new) sender.coverage.watermark = late_time.earliest;
   if (is_new && copy.sender == kLocalSender) sender.encrypted_messages = std::exchange(early_records_, {});
+  // Earlier records were not matched, so the copies of their messages can still be queued.
+  if (is_new && (copy.sender != kLocalSender || incomplete_hops_.size() != 0))
+    sender.overdue_record_time = now - kMaxOnTimeDelay - 1;
 
   const bool is_duplicate = !copy.is_encrypted && is_captured(copy.hosts, /*is_encrypted=*/false);
   const bool is_own_hop = copy.sender == kLocalSender
@@ -86,21 +87,24 @@ HepMonitor::Timing HepMonitor::add_copy(const Copy& copy, bool is_local, Timesta
   // A fast clock can hide a delay from the timestamp, but not from the TLS record that precedes a received
   // message. Further late copies can match the records of other messages.
   const bool lacks_record = !is_duplicate && match_copy(sender, copy, now);
-  if (Timestamp* late_until = incomplete_hops_.find_value(make_hop_key(copy.hosts, copy.is_encrypted))) {
-    if (send_time && lacks_record) *late_until = now + kAssumedDelay;
-    if (now < *late_until) send_time.reset();
-  }
+  if (send_time && lacks_record && incomplete_hops_.find_value(make_hop_key(copy.hosts, copy.is_encrypted)))
+    sender.hidden_delay_end = now + kAssumedHepDelay;
+  if (now < sender.hidden_delay_end) send_time.reset();
   HepCoverage& coverage = sender.coverage;
   if (!send_time) {
     // Each process of a server can have its own delay.
     coverage.outages.add_range(
-        {std::min(coverage.watermark, now - std::min(age, kAssumedDelay)), now + kMaxOnTimeDelay});
+        {std::min(coverage.watermark, late_time.get_nominal_time()), now + kMaxOnTimeDelay});
+    const Timestamp previous_watermark =
+        std::exchange(coverage.watermark, std::max(coverage.watermark, late_time.earliest));
+    // A clock that is known to be fast can hide a stall of any length.
+    if (timestamp > now) late_time.earliest = std::min(late_time.earliest, previous_watermark);
   } else {
     coverage.watermark = std::max(coverage.watermark, *send_time);
     sender.last_on_time_copy_time = now;
   }
   sender.last_copy_time = now;
-  return {send_time ? SendTime{*send_time, now} : late_time, is_duplicate ? 0 : key};
+  return {send_time ? SendTime{*send_time, *send_time, now} : late_time, is_duplicate ? 0 : key};
 }
 
 void HepMonitor::advance_sender(Sender& sender, Timestamp now, std::vector<MissingCopy>& missing_copies) {
@@ -116,16 +120,22 @@ void HepMonitor::advance_sender(Sender& sender, Timestamp now, std::vector<Missi
         if (is_unexplained(item)) sender.uncaptured_hop_time = now;
         continue;
       }
+      sender.overdue_record_time = std::max(sender.overdue_record_time, item.time);
       missing_copies.push_back({item.hosts, item.time});
       incomplete_hops_.refresh_value(make_hop_key(item.hosts, is_encrypted), now);
       // A sender that has been on time since then has omitted this message, and delays no other.
       if (sender.last_on_time_copy_time <= item.time) sender.coverage.outages.add_range({item.time, now});
     }
-    watermark = std::min(watermark, matcher.find_oldest_time(is_unexplained));
+    const auto is_uncaptured_copy = [&](const Item& item) {
+      return item.kind == CopyMatcher::Kind::kCopy && is_unexplained(item);
+    };
+    watermark = matcher.find_oldest_time(is_uncaptured_copy) != kMaxTimestamp
+                    ? 0
+                    : std::min(watermark, matcher.find_oldest_time(is_unexplained));
   }
   const bool has_uncaptured_hop =
       sender.uncaptured_hop_time != 0 && now < sender.uncaptured_hop_time + kSenderLifetime;
-  if (!sender.is_late() && !has_uncaptured_hop)
+  if (sender.coverage.watermark > sender.overdue_record_time && !has_uncaptured_hop)
     sender.coverage.watermark = std::max(sender.coverage.watermark, watermark);
 }
 

@@ -8,8 +8,8 @@
 namespace callcap {
 
 // Decides for each HEP sender whether it is on time or in an outage (docs/correlation.md). Two kinds of
-// evidence advance its coverage, and no timeout does: a copy that is on time, and the absence of TLS records
-// without a copy on hops that are captured.
+// evidence advance its watermark, and no timeout does: the earliest send time of a copy, and the absence of
+// TLS records without a copy on hops that are captured.
 class HepMonitor {
  public:
   // Stands for all senders on this node.
@@ -61,13 +61,14 @@ class HepMonitor {
     Timestamp last_timestamp = 0;  // In its latest copy.
     Timestamp last_copy_time = 0;
     Timestamp last_on_time_copy_time = 0;
-    Timestamp uncaptured_hop_time =
-        0;  // Of the latest copy of a hop whose own packets are not captured, or 0.
+    Timestamp uncaptured_hop_time = 0;  // Of the latest copy of a hop that is not captured, or 0.
+    Timestamp overdue_record_time = 0;  // Of the latest TLS record whose copy was overdue, or 0.
+    Timestamp hidden_delay_end = 0;     // Until then, its timestamps prove nothing.
 
     bool is_late() const { return last_on_time_copy_time < last_copy_time; }
     void serialize(auto& archive) {
       archive(coverage, encrypted_messages, plain_messages, last_timestamp, last_copy_time,
-              last_on_time_copy_time, uncaptured_hop_time);
+              last_on_time_copy_time, uncaptured_hop_time, overdue_record_time, hidden_delay_end);
     }
   };
 
@@ -85,9 +86,7 @@ class HepMonitor {
   std::map<uint32_t, Sender> senders_;
   CopyMatcher early_records_;  // Of this node, until the first copy of kLocalSender.
   ExpiringMap<bool> captured_hops_{kMinute, 200'000};
-  // The hops with a record whose copy was overdue. Until the time in the value, the timestamps of their
-  // copies prove nothing.
-  ExpiringMap<Timestamp> incomplete_hops_{30 * kSecond, 200'000};
+  ExpiringMap<bool> incomplete_hops_{30 * kSecond, 200'000};  // With a record whose copy was overdue.
   Duration clock_offset_ = 0;
 };
 

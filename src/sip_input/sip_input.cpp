@@ -82,7 +82,7 @@ MessageResult SipInput::handle_message(const TransportMessage& message) {
     }
     return {hep->size, handle_hep_payload(*hep, message)};
   }
-  const SignalingEvent event{message, parse_sip_message(message.text), {now_, now_}};
+  const SignalingEvent event{message, parse_sip_message(message.text), {now_, now_, now_}};
   if (event.sip && hep_.has_senders()) {
     hep_.add_plain_message({message.source.address, message.destination.address},
                            is_encrypted_via(event.sip->top_via), now_);
@@ -154,6 +154,7 @@ HepMonitor::Timing SipInput::find_copy_timing(const HepPacket& hep, const IpAddr
        .size = static_cast<uint32_t>(hep.payload.size()),
        .timestamp = hep.time},
       is_local_hop(hosts), now_);
+  ++statistics_.copy_count;
   if (!timing.send_time.is_late()) return timing;
   ++statistics_.late_copy_count;
   if (now_ >= next_warning_time_) {
@@ -171,9 +172,7 @@ MessageOwner SipInput::handle_hep_payload(const HepPacket& hep, const TransportM
   const IpAddress& sender = message.source.address;
   SignalingEvent event{.message = {message.time, resolve_hep_endpoint(hep.source, sender),
                                    resolve_hep_endpoint(hep.destination, sender), message.direction},
-                       .is_hep_copy = true,
-                       .hep_sender = sender,
-                       .hep_timestamp = hep.time};
+                       .is_hep_copy = true};
   std::optional<HepMonitor::Timing> timing;
   std::vector<MessageOwner> owners;
   bool has_message = false;
@@ -185,7 +184,7 @@ MessageOwner SipInput::handle_hep_payload(const HepPacket& hep, const TransportM
         sip && hep.is_from_stream && (sip->header_size == 0 || sip->content_length > sip->body.size());
     event.message.text = remaining;
     event.message.is_complete = !hep.is_truncated && !is_cut_off;
-    event.send_time = timing ? timing->send_time : SendTime{now_, now_};
+    event.send_time = timing ? timing->send_time : SendTime{now_, now_, now_};
     event.hep_sender_key = timing ? timing->sender_key : 0;
     const auto [size, owner] = sink_.handle_event(event);
     has_message |= size != 0;

@@ -3,12 +3,19 @@
 #include "manifest/call_end.h"
 #include "manifest/timeouts.h"
 #include "records/conversions.h"
+#include "records/gap_reason.h"
 #include "records/links.h"
 
 namespace callcap {
 namespace {
 
 bool is_group_finished(const CallGroup& group, const CoverageTable& coverage, Timestamp position) {
+  // The first HEP copy of the input can be late.
+  const auto awaits_copies = [](const pb::Record& record) {
+    return has_reason(record.gap(), GapReason::kEncrypted);
+  };
+  if (position < group.last_activity + kRingingTimeout && std::ranges::any_of(group.records, awaits_copies))
+    return false;
   std::vector<const pb::Record*> records;
   for (const pb::Record& record : group.records) {
     // Only the SIP state can prove an end.

@@ -4,6 +4,7 @@
 
 #include "base/files.h"
 #include "correlate/engine.h"
+#include "records/timeouts.h"
 #include "split/call_writer.h"
 #include "split/clock_offsets.h"
 #include "split/input_coverage.h"
@@ -173,7 +174,11 @@ class Splitter {
 
   Status write_finished_calls() {
     Timestamp position = kMaxTimestamp;
-    for (const auto& [name, node] : nodes_) position = std::min(position, node.complete_until);
+    for (const auto& [name, node] : nodes_) {
+      // A HEP copy can add a leg to a call long after its end.
+      const bool has_copies = node.engine->get_statistics().input.copy_count != 0;
+      position = std::min(position, node.complete_until - (has_copies ? kRingingTimeout : 0));
+    }
     if (std::exchange(written_until_, position) == position) return absl::OkStatus();
     update_input_losses();
     const CoverageTable table = coverage_.build_table(position);

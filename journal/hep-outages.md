@@ -1,0 +1,36 @@
+# A HEP sender is on time or in an outage
+
+**Problem.** The tracker estimated each sender's delay and clock lead, and a timeout of 30 s stood in for copies that had not arrived. Calls on one port exchanged
+media when a delay or a stall exceeded it, even with a right clock. Each fix to the estimate had produced the next bug.
+
+**Decision.** `sip_input` judges each copy once. A copy within 0.2 s of its timestamp is on time, and any other gives its call a `late_copy` gap. Attribution sees
+a sender's coverage: a watermark before which all copies have arrived, and the outages in which their times prove nothing. Only evidence advances the watermark.
+`attribution/late_bindings` is the one rule for media in an outage, and `signaling/late_reuse` sheds calls with one Call-ID that have exchanged legs.
+
+**Method.** 2,500 scenarios of `test_split_random_hep.py`, in which two to four calls reuse ports within seconds. A quarter have a stall of 20 to 90 s, and half have
+captured TLS records. "Wrong" counts a mixed dump, a packet outside its gaps, and a call that is split or not listed.
+
+RESULTS
+
+| Option | Result |
+|---|---|
+| Ignore the timestamp of a late copy, and take it for 30 s old | Built first, and rejected. 43 capture-file tests failed: calls with one Call-ID were shed for as long as the sender was late, and late calls lost most of their media. The timestamp now orders messages and proposes an owner, which media must confirm |
+| Leave a delay that a fast clock hides to the TLS records | Eight seeds that had passed got foreign packets. Media before the copy of its INVITE or answer is now evidence of an outage too |
+| Advance the watermark only with copies | The media of a quiet server waits for its next SIP message, which can be the BYE. So the absence of TLS records counts too, where all the sender's hops are captured |
+| Start the gap at the earlier of the timestamp and 30 s before the capture | A fast clock plus a stall lost packets before the gap in about 25 of 1,500 scenarios. It now starts 30 s before the earlier of the two |
+| Treat an outage as a loss of the node's signaling | Rejected: one late sender would give gaps to the plain calls of its node |
+| Judge every timestamp by itself | Recorded cases whose sender repeats one timestamp were exact before, and got gaps. A repeated timestamp keeps the verdict of its first copy |
+| Match TLS records with copies in order | One omitted copy would make every later one look late. The latest record is matched first, so the one without a copy ages |
+| Let a copy that matches a record end a hidden delay | Late copies matched the records of later messages of their size, on their own hop and on others. The sender now stays late for 30 s |
+| Link an outgoing leg to a late parent only once no copy is outstanding | A slow clock then left every B2BUA call split. A Call-ID with one use decides after 30 s, and a second use sheds both calls |
+
+A wrong guess: calls that were split by delays over 40 s seemed to be separated by the index. `callcap split` had written them 37 s after their end. It now waits 5 minutes if the input has HEP.
+
+**What remains.**
+
+- A clock that is fast by exactly the delay, if no captured packet precedes its copy. [hidden-hep-delay](bugs/hidden-hep-delay.md) has two executions with equal captures.
+- A sender that repeats one timestamp and then stalls, on a hop whose records are not captured.
+- The first copy that a node ever reads is over 37 s late. `callcap split` has then written the outgoing leg as a call of its own.
+
+**Cost.** Late calls have gaps and no audio findings. Media that precedes its copy is lost if a fast clock hides part of the delay, which the estimate of the lead sometimes
+prevented. While a sender is late, streams that need all bindings are withheld on its node. Ended legs that a copy can claim stay for 5 minutes, not 40 s.
