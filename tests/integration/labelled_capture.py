@@ -19,6 +19,7 @@ SERVER, RELAY = "198.18.0.14", "198.18.0.15"
 CALLER, CALLEE, COLLECTOR = "198.19.0.1", "198.19.0.3", "198.19.0.99"
 NODE_NAMES = {SERVER: "server", RELAY: "relay"}
 TLS_OVERHEAD = 17  # In a record of TLS 1.3.
+ON_TIME_SECONDS = 0.2  # A HEP copy is late if its timestamp is further from its capture.
 
 
 def format_sdp(media: Endpoint) -> str:
@@ -118,6 +119,15 @@ class LabelledCapture:
     def assert_dumps(self, directory: Path, allow_gaps: bool = False, is_single_file: bool = False) -> None:
         self.write_case(directory, allow_gaps, is_single_file)
         assert_dumps_match_labels(directory, directory / "calls")
+
+    def assert_late_dumps(self, directory: Path, late_count: int) -> None:
+        """Checks that no packet is missing, and that `late_count` dumps have gaps, all for late copies."""
+        self.write_case(directory, allow_gaps=late_count > 0)
+        assert_dumps_match_labels(directory, directory / "calls",
+                                  max_missing_packets=dict.fromkeys(self.call_ids, 0))
+        manifests = [json.loads(path.read_text()) for path in (directory / "calls").glob("*.json")]
+        reasons = [{gap["reason"] for gap in manifest["gaps"]} for manifest in manifests if manifest["gaps"]]
+        assert reasons == [{"late_copy"}] * late_count
 
 
 @dataclass

@@ -9,7 +9,7 @@ import pytest
 from capture_files import Packet, encode_pcap, read_pcapng
 from labelled_capture import CALLEE, RELAY, SERVER, Dialog, LabelledCapture, format_sdp
 from synthetic_call import PCMU_SECTION, START_SECONDS, SyntheticCall, encode_ip, encode_udp
-from test_split_cases import EXPECTED_FAILURE, parse_time_us, split_manifests
+from test_split_cases import parse_time_us, split_manifests
 
 Endpoint = tuple[str, int]
 TimedPacket = tuple[float, bytes]
@@ -249,7 +249,7 @@ def delay_in_hep(packets: list[TimedPacket], delay: float) -> list[TimedPacket]:
             for time, packet in packets]
 
 
-@pytest.mark.parametrize("delay", [3, 20, pytest.param(40, marks=EXPECTED_FAILURE)])
+@pytest.mark.parametrize("delay", [3, 20, 40])
 @pytest.mark.parametrize(("node", "host"), [("gw1", GATEWAY), ("media1", MEDIA_HOST)])
 @pytest.mark.parametrize("protocol", ["mrcp", "turn"])
 def test_media_before_a_late_hep_copy_is_not_lost_silently(protocol: str, node: str, host: str, delay: int,

@@ -4,10 +4,16 @@ import json
 from pathlib import Path
 
 import pytest
-from labelled_capture import CALLEE, CALLER, RELAY, SERVER, Dialog, LabelledCapture, format_sdp
-from test_split_cases import EXPECTED_FAILURE, LabelledInput, merge_expected_calls, split_manifests
+from labelled_capture import (CALLEE, CALLER, ON_TIME_SECONDS, RELAY, SERVER, Dialog, LabelledCapture,
+                              format_sdp)
+from test_split_cases import (EXPECTED_FAILURE, LabelledInput, assert_dumps_match_labels,
+                              merge_expected_calls, split_manifests)
 
 CALL_SECONDS = 5
+
+
+def get_gap_reasons(manifest: dict) -> set[str]:
+    return {gap["reason"] for gap in manifest["gaps"]}
 
 
 def send_call(incoming: Dialog, outgoing: Dialog, start: int, media_host: str, has_bye: bool = True) -> None:
@@ -41,7 +47,7 @@ def test_late_copies_keep_calls_with_one_call_id_apart(delay: int, pause: int, h
         incoming = Dialog(capture, call, CALLER, SERVER, "constant-id", from_tag, hep_delay=delay)
         outgoing = Dialog(capture, call, SERVER, CALLEE, invite_headers="X-CID: constant-id\r\n")
         send_call(incoming, outgoing, start, SERVER, has_bye or call == "b")
-    capture.assert_dumps(tmp_path)
+    capture.assert_late_dumps(tmp_path, 2)
 
 
 @pytest.mark.parametrize("clock_offset", [0, -4, 8, 20])
@@ -53,11 +59,12 @@ def test_call_that_ends_before_its_copies_arrive_is_linked(delays: tuple, clock_
     outgoing = Dialog(capture, "a", SERVER, CALLEE, invite_headers="X-CID: parent-1\r\n", hep_delay=delays[1])
     incoming.hep_clock_offset = outgoing.hep_clock_offset = clock_offset
     send_call(incoming, outgoing, 0, SERVER)
-    capture.assert_dumps(tmp_path, allow_gaps=clock_offset != 0)
+    is_delay_hidden = delays[1] == clock_offset
+    capture.assert_late_dumps(tmp_path, 0 if is_delay_hidden else 1)
 
 
 @pytest.mark.parametrize(("delay", "clock_offset"),
-                         [(0.001, 0), (0.001, -2), (2, 0), pytest.param(0.001, -20, marks=EXPECTED_FAILURE)])
+                         [(0.001, 0), (0.001, -2), (2, 0), (0.001, -20)])
 @pytest.mark.parametrize("end", [10, 50])
 def test_leg_that_follows_an_announcement_is_linked(delay: float, clock_offset: int, end: int,
                                                     tmp_path: Path) -> None:
@@ -73,7 +80,10 @@ def test_leg_that_follows_an_announcement_is_linked(delay: float, clock_offset: 
     capture.send_audio("a", 6.1, end, *media)
     incoming.send_bye(end)
     outgoing.send_bye(end + 0.02)
-    capture.assert_dumps(tmp_path)
+    if clock_offset == -20:
+        capture.assert_dumps(tmp_path, allow_gaps=True)
+    else:
+        capture.assert_late_dumps(tmp_path, int(delay - clock_offset > ON_TIME_SECONDS))
 
 
 def make_proxied_calls(delay: float, pause: float, has_plain_hop: bool) -> LabelledCapture:
@@ -93,13 +103,14 @@ def test_offer_before_the_copy_of_its_invite_starts_the_next_call(
         request: pytest.FixtureRequest) -> None:
     if not has_plain_hop and delay > CALL_SECONDS + pause:
         request.applymarker(EXPECTED_FAILURE)
-    make_proxied_calls(delay, pause, has_plain_hop).assert_dumps(tmp_path)
+    capture = make_proxied_calls(delay, pause, has_plain_hop)
+    capture.assert_late_dumps(tmp_path, 2 * (delay > ON_TIME_SECONDS))
 
 
 def test_calls_whose_relay_sessions_precede_all_their_copies_are_shed(tmp_path: Path) -> None:
     make_proxied_calls(20, 1, has_plain_hop=False).write_case(tmp_path, allow_gaps=True)
     manifests = split_manifests(tmp_path / "input", tmp_path / "calls")
-    assert [(manifest["packet_count"], "shed" in {gap["reason"] for gap in manifest["gaps"]})
+    assert [(manifest["packet_count"], "shed" in get_gap_reasons(manifest))
             for manifest in manifests] == [(0, True)] * 2
 
 
@@ -168,7 +179,7 @@ def test_second_relay_session_of_a_b2bua_continues_its_call(tmp_path: Path) -> N
     dialog.send_bye(5.9)
     capture.write_case(tmp_path, allow_gaps=True)
     [manifest] = split_manifests(tmp_path / "input", tmp_path / "calls")
-    assert (manifest["end_reason"], manifest["gaps"]) == ("bye", [])
+    assert (manifest["end_reason"], get_gap_reasons(manifest)) == ("bye", {"late_copy"})
 
 
 @pytest.mark.parametrize("delay", [0.001, 0.015, 0.4, 3])
@@ -186,7 +197,8 @@ def test_retries_with_new_from_tags_are_one_call_at_a_b2bua(delay: float, tmp_pa
         incoming.send_message(start + 0.11, "INVITE", status)
     capture.write_case(tmp_path, allow_gaps=False)
     [manifest] = split_manifests(tmp_path / "input", tmp_path / "calls")
-    assert (manifest["final_status"], manifest["gaps"]) == (486, [])
+    assert manifest["final_status"] == 486
+    assert get_gap_reasons(manifest) == ({"late_copy"} if delay > ON_TIME_SECONDS else set())
 
 
 def send_gateway_call(dialog: Dialog, start: float, caller_port: int, gateway_port: int,
@@ -213,13 +225,14 @@ def test_audio_that_late_copies_withhold_is_no_finding(tmp_path: Path) -> None:
     test_delay_that_a_fast_clock_hides_gives_gaps(20, 0, (4000, 6000), tmp_path)
 
 
-@pytest.mark.parametrize("clock_offset", [pytest.param(2, marks=EXPECTED_FAILURE), 3, 3600])
-def test_earlier_copies_reveal_a_fast_clock(clock_offset: int, tmp_path: Path) -> None:
+@pytest.mark.parametrize("clock_offset", [2, 3, 3600])
+def test_fast_clock_loses_only_media_that_precedes_its_copies(clock_offset: int, tmp_path: Path) -> None:
     capture = LabelledCapture()
     for call, start, delay in ("a", 0, 0.001), ("b", 20, 2):
         dialog = Dialog(capture, call, CALLER, SERVER, hep_delay=delay, hep_clock_offset=clock_offset)
         send_gateway_call(dialog, start, 4000 + start, 6000 + start)
-    capture.assert_dumps(tmp_path)
+    capture.write_case(tmp_path, allow_gaps=True)
+    assert_dumps_match_labels(tmp_path, tmp_path / "calls", max_missing_packets={"a": 0})
 
 
 @pytest.mark.parametrize("stall_end", [4, 25])
@@ -234,7 +247,10 @@ def test_stall_after_a_call_without_media(media_host: str, caller_port: int, sta
     rejected.send_message(0.2, "INVITE", 183, (media_host, 6000))
     rejected.send_message(1, "INVITE", 486)
     send_gateway_call(answered, 1.3, caller_port, 6000, media_host)
-    capture.assert_dumps(tmp_path, allow_gaps=caller_port == 4000)
+    if caller_port == 4000:
+        capture.assert_dumps(tmp_path, allow_gaps=True)
+    else:
+        capture.assert_late_dumps(tmp_path, 2)
 
 
 @pytest.mark.parametrize("media_host", [SERVER, RELAY])
@@ -254,6 +270,19 @@ def test_call_within_a_hidden_delay_keeps_its_media(tmp_path: Path) -> None:
     capture.assert_dumps(tmp_path, allow_gaps=True)
 
 
+@pytest.mark.parametrize("has_tls_records", [False, True])
+@pytest.mark.parametrize(("delay", "stall_end"),
+                         [(20, 0), (35, 0), (70, 0), (0.001, 25), (0.001, 45), (0.001, 80)])
+def test_outage_of_any_length_gives_no_wrong_dump(delay: float, stall_end: int, has_tls_records: bool,
+                                                  tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    for index, call in enumerate("abcd"):
+        dialog = Dialog(capture, call, CALLER, SERVER, hep_delay=delay, hep_stall=(5, stall_end),
+                        has_tls_records=has_tls_records)
+        send_gateway_call(dialog, 12 * index, 4000, 6000)
+    capture.assert_dumps(tmp_path, allow_gaps=True)
+
+
 def test_corrected_clock_is_no_delay(tmp_path: Path) -> None:
     capture, media = LabelledCapture(), ((CALLER, 4000), (SERVER, 6000))
     for call, start, clock_offset in ("a", 0, 10), ("b", 14, 0), ("c", 21, 0):
@@ -262,7 +291,7 @@ def test_corrected_clock_is_no_delay(tmp_path: Path) -> None:
         dialog.send_answer(start + 1, media[1])
         capture.send_audio(call, start + 1.05, start + 4.3, *media)
         dialog.send_bye(start + 4)
-    capture.assert_dumps(tmp_path)
+    capture.assert_late_dumps(tmp_path, 1)
 
 
 @pytest.mark.parametrize(("delay", "has_header"), [

@@ -67,4 +67,4 @@ def test_returned_leg_that_is_read_after_the_end_of_its_parent(node: str, tmp_pa
     child = Dialog(capture, "a", B2BUA, SERVER, invite_headers="X-CID: a81f03c2d9e4\r\n", hep_delay=3)
     child.send_invite(4, (B2BUA, 4002))
     child.send_message(5, "INVITE", 486)
-    capture.assert_dumps(tmp_path)
+    capture.assert_late_dumps(tmp_path, 1)

@@ -3,7 +3,7 @@
 from pathlib import Path
 
 import pytest
-from labelled_capture import CALLEE, CALLER, RELAY, SERVER, Dialog, LabelledCapture
+from labelled_capture import CALLEE, CALLER, ON_TIME_SECONDS, RELAY, SERVER, Dialog, LabelledCapture
 from test_split_cases import EXPECTED_FAILURE, split_manifests
 
 DIALOG_MESSAGES = ("ACK", 0), ("BYE", 0), ("BYE", 200)
@@ -13,6 +13,10 @@ def list_gap_reasons(capture: LabelledCapture, directory: Path) -> list[set[str]
     capture.write_case(directory, allow_gaps=True)
     return [{gap["reason"] for gap in manifest["gaps"]}
             for manifest in split_manifests(directory / "input", directory / "calls")]
+
+
+def get_delay_reasons(delay: float) -> set[str]:
+    return {"late_copy"} if delay > ON_TIME_SECONDS else set()
 
 
 def send_call(incoming: Dialog, outgoing: Dialog) -> None:
@@ -40,7 +44,7 @@ def test_message_without_a_copy_gives_a_gap(is_caller_encrypted: bool, omitted: 
     encrypted.hep_delay, encrypted.omitted_messages = delay, omitted
     send_call(incoming, outgoing)
     [reasons] = list_gap_reasons(capture, tmp_path)
-    assert reasons & {"encrypted", "start_of_input"} if omitted else not reasons
+    assert reasons & {"encrypted", "start_of_input"} if omitted else reasons == get_delay_reasons(delay)
 
 
 @pytest.mark.parametrize("delay", [0.001, 3])
@@ -55,7 +59,8 @@ def test_both_legs_of_a_b2bua_without_copies_have_gaps(named_call_id: str, expec
     outgoing = Dialog(capture, "a", *hosts[1:], invite_headers=f"X-CID: {named_call_id}\r\n")
     (incoming if hosts[0] == SERVER else outgoing).hep_delay = delay
     send_call(incoming, outgoing)
-    assert list_gap_reasons(capture, tmp_path) == [expected_reasons] * 2
+    reasons = sorted(list_gap_reasons(capture, tmp_path), key=len)
+    assert reasons == [expected_reasons, expected_reasons | get_delay_reasons(delay)]
 
 
 @EXPECTED_FAILURE

@@ -40,9 +40,11 @@ class Scenario:
     has_constant_ids: bool
     is_busy: bool  # Other calls send a copy every second.
     calls: list[CallPlan]
+    has_tls_records: bool = False
 
     def get_hep_fields(self) -> dict:
-        return {"hep_delay": self.delay, "hep_clock_offset": self.clock_offset, "hep_stall": self.stall}
+        return {"hep_delay": self.delay, "hep_clock_offset": self.clock_offset, "hep_stall": self.stall,
+                "has_tls_records": self.has_tls_records}
 
 
 def make_scenario(seed: int) -> Scenario:
@@ -107,8 +109,8 @@ def send_call(capture: LabelledCapture, scenario: Scenario, plan: CallPlan) -> N
         capture.send_audio(name, plan.answer + 0.05, plan.end + plan.audio_overrun, *media)
 
 
-def list_violations(seed: int, directory: Path) -> list[str]:
-    return list_scenario_violations(make_scenario(seed), directory)
+def list_violations(seed: int, directory: Path, has_tls_records: bool = False) -> list[str]:
+    return list_scenario_violations(replace(make_scenario(seed), has_tls_records=has_tls_records), directory)
 
 
 def list_scenario_violations(scenario: Scenario, directory: Path) -> list[str]:
@@ -139,10 +141,25 @@ def list_scenario_violations(scenario: Scenario, directory: Path) -> list[str]:
     return violations + [f"call {call.name} has no dump" for call in calls if call.name not in found_names]
 
 
+@pytest.mark.parametrize("has_tls_records", [False, True])
 @pytest.mark.parametrize("seed", [1, 2, 3, 4, 64, 119, 121, 130, 171, 243, 457, 500, 694, 947, 1223, 1228,
                                   1461, 1671, 2447, 2707, 3896])
-def test_random_calls_have_no_foreign_packet_and_no_silent_loss(seed: int, tmp_path: Path) -> None:
-    assert not list_violations(seed, tmp_path), make_scenario(seed)
+def test_random_calls_have_no_foreign_packet_and_no_silent_loss(seed: int, has_tls_records: bool,
+                                                                tmp_path: Path) -> None:
+    assert not list_violations(seed, tmp_path, has_tls_records), make_scenario(seed)
+
+
+@pytest.mark.parametrize("has_tls_records", [False, True])
+@pytest.mark.parametrize("role", ["gateway", "remote_media", "proxy", "tls_proxy", "b2bua"])
+@pytest.mark.parametrize(("delay", "clock_offset"), [(0.001, 0), (0.001, 12), (0.001, -6), (8, 0)])
+def test_long_stall_gives_no_wrong_dump(delay: float, clock_offset: int, role: str, has_tls_records: bool,
+                                        tmp_path: Path) -> None:
+    calls = [CallPlan(name, start, start + 1, end, is_answered=True, has_audio=True, caller_port=4000,
+                      local_port=6000, is_plain=False, is_behind_nat=False, audio_overrun=-0.01)
+             for name, start, end in (("a", 0, 12), ("b", 14, 18), ("c", 21, 27))]
+    scenario = Scenario(role, delay, clock_offset, stall=(10, 85), has_constant_ids=False, is_busy=False,
+                        calls=calls, has_tls_records=has_tls_records)
+    assert not list_scenario_violations(scenario, tmp_path)
 
 
 def test_calls_that_are_shed_for_a_reused_call_id_have_no_other_violation(tmp_path: Path) -> None:
@@ -154,14 +171,12 @@ def test_calls_with_one_call_id_on_a_tls_proxy_have_dumps(tmp_path: Path) -> Non
     assert not list_violations(37, tmp_path)
 
 
-@EXPECTED_FAILURE
 @pytest.mark.parametrize("seed", [69, 4418])
 def test_wrong_clock_gives_no_foreign_packet(seed: int, tmp_path: Path) -> None:
     """See journal/bugs/hidden-hep-delay.md."""
     assert not list_violations(seed, tmp_path), make_scenario(seed)
 
 
-@EXPECTED_FAILURE
 def test_series_of_calls_with_one_call_id_has_no_foreign_packet(tmp_path: Path) -> None:
     """See journal/bugs/late-hep-reused-call-id.md."""
     calls = [CallPlan(name, start, start + 1, start + 5, is_answered=True, has_audio=True, caller_port=4000,

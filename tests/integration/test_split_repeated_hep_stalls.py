@@ -4,11 +4,11 @@ import json
 
 import pytest
 from labelled_capture import CALLEE, CALLER, SERVER, Dialog, LabelledCapture
-from test_split_cases import EXPECTED_FAILURE, LabelledInput, merge_expected_calls, split_manifests
+from test_split_cases import LabelledInput, merge_expected_calls, split_manifests
 from test_split_late_hep import send_call
 
 
-@pytest.mark.parametrize("first_stall_end", [0, pytest.param(14, marks=EXPECTED_FAILURE)])
+@pytest.mark.parametrize("first_stall_end", [0, 14])
 def test_call_before_a_stall_gets_no_packets_of_later_calls(tmp_path, first_stall_end):
     capture = LabelledCapture()
     first_start = 40

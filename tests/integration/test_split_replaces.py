@@ -25,7 +25,7 @@ def test_replacing_leg_on_another_node_joins_the_call(tags: tuple[str, str], sta
                                                       hep_delay: float | None, tmp_path: Path) -> None:
     capture = LabelledCapture()
     send_transfer(capture, "a", SERVER, start, tags, hep_delay)
-    capture.assert_dumps(tmp_path)
+    capture.assert_late_dumps(tmp_path, int(hep_delay is not None))
 
 
 @pytest.mark.parametrize(("start", "to_tag"), [(3, "other-tag"), (6, "callee-tag")])

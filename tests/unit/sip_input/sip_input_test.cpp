@@ -102,8 +102,8 @@ TEST_F(SipInputTest, ClockOffsetOfTheNodeIsNoDelay) {
   EXPECT_FALSE(send_copy(kUncapturedHop, 6 * kSecond));
 }
 
-TEST_F(SipInputTest, LateCopyCanBeAsOldAsItsTimestampOrThirtySeconds) {
-  for (const auto& [age, expected_age] : {std::pair(-60, 30), {1, 30}, {70, 70}}) {
+TEST_F(SipInputTest, LateCopyCanBeThirtySecondsOlderThanItSeems) {
+  for (const auto& [age, expected_age] : {std::pair(-60, 30), {1, 31}, {70, 100}}) {
     send_copy(kUncapturedHop, age * kSecond);
     EXPECT_NEAR(now - last_event.send_time.earliest, expected_age * kSecond, kMillisecond);
   }
@@ -143,6 +143,24 @@ TEST_F(SipInputTest, StallIsAnOutageFromTheLastCopyThatWasOnTime) {
   EXPECT_FALSE(is_covered(stall_start + kSecond));
   EXPECT_TRUE(is_covered(stall_start - kSecond));
   EXPECT_TRUE(is_covered(now - kSecond));
+}
+
+TEST_F(SipInputTest, LateCopyOfAnUncapturedHopCoversNothingSinceItsEarliestSendTime) {
+  send_copy(kUncapturedHop, 20 * kSecond);
+  const Timestamp earliest_time = last_event.send_time.earliest;
+  advance_time(kMinute);
+  EXPECT_EQ(input.get_hep_coverage().begin()->second.watermark, earliest_time);
+}
+
+TEST_F(SipInputTest, RecordsShowThatASenderWithAWrongClockHasNoOutstandingCopy) {
+  send_bytes(kTlsHop, make_record(400));
+  EXPECT_FALSE(send_copy(kTlsHop, -kHour));
+  advance_time(5 * kSecond);
+  EXPECT_TRUE(is_covered(now - 1));
+  send_bytes(kTlsHop, make_record(400));
+  const Timestamp record_time = now;
+  advance_time(kMinute);
+  EXPECT_LE(input.get_hep_coverage().begin()->second.watermark, record_time);
 }
 
 TEST_F(SipInputTest, SilenceOfACapturedHopIsCovered) {
