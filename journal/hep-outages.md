@@ -10,7 +10,11 @@ a sender's coverage: a watermark before which all copies have arrived, and the o
 **Method.** 2,500 scenarios of `test_split_random_hep.py`, in which two to four calls reuse ports within seconds. A quarter have a stall of 20 to 90 s, and half have
 captured TLS records. "Wrong" counts a mixed dump, a packet outside its gaps, and a call that is split or not listed.
 
-RESULTS
+| Scenarios | Count | Wrong before | Wrong now | Packets kept before | Now |
+|---|---|---|---|---|---|
+| Unique Call-IDs, right clock | 855 | 213 | 4 | 91% | 90% |
+| Unique Call-IDs, wrong clock | 1,127 | 138 | 4 | 83% | 76% |
+| One Call-ID and From tag | 518 | 135 | 18 | 70% | 66% |
 
 | Option | Result |
 |---|---|
