@@ -234,6 +234,16 @@ def test_search_link_from_another_zone_keeps_its_day(sealed_cluster, browser, ur
     browser.wait_for_element(".calls tbody tr", SPLIT_PEER)
 
 
+@pytest.mark.parametrize(
+    "number", ["+44 020 7946 0000", "Tel. 020 79460000", "+44 20 7946 0000 x204", "+442079460000 (mobile)"])
+def test_search_finds_a_number_as_users_paste_it(sealed_cluster, browser, url, number):
+    browser.sign_in(f"{url}/#/search", sealed_cluster.token)
+    browser.wait_for_element("[name=peer]").send_keys(SPLIT_PEER)
+    browser.wait_for_element("[name=to]").send_keys(number + "\n")
+    wait_for_script(browser, "location.hash.includes('to=')")
+    browser.wait_for_element(".calls tbody tr", SPLIT_PEER)
+
+
 def test_export_with_scope_signaling_says_that_media_is_missing(sealed_cluster, browser, url, tmp_path):
     token = sealed_cluster.run_client("token", "create", "support", "--scope", "signaling").stdout.strip()
     browser.sign_in(f"{url}/#/search?peer={SPLIT_PEER}", token)
