@@ -405,6 +405,8 @@ void EngineCore::run_tick(Timestamp time) {
   refresh_legs();
   apply_signaling_losses();
   tracker_->advance_time(time);
+  if (const TimeRange range = tracker_->take_undecrypted_range(); !range.is_empty())
+    state_.coverage.add_local_signaling_loss(range);
   drain_tracker();
   if (time % kSecond == 0) claim_addresses();
   report_media_bridges();

@@ -10,8 +10,36 @@ void DecryptionGaps::add_failure(const DecryptionFailure& failure) {
   const Hop hop = state_.resolve_hop({failure.hosts[0]}, {failure.hosts[1]}, Direction::kIngress);
   TimeRange& range = ranges_[make_key(failure.cause, hop.source.host, hop.destination.host)];
   range = enclose_ranges(range, failure.range);
-  if (failure.cause == Cause::kLostSegment) lost_range_ = enclose_ranges(lost_range_, failure.range);
   first_time_ = std::min(first_time_, state_.now);
+  if (failure.cause == Cause::kLostSegment) {
+    lost_range_ = enclose_ranges(lost_range_, failure.range);
+    signaling_loss_ = enclose_ranges(signaling_loss_, failure.range);
+  } else {
+    TimeRange& unchecked = unchecked_ranges_[make_hop_key(hop.source.host, hop.destination.host)];
+    unchecked = enclose_ranges(unchecked, failure.range);
+  }
+}
+
+TimeRange DecryptionGaps::take_signaling_loss() {
+  // Limits the search to a few percent of the time.
+  constexpr Duration kIntervalPerLeg = 2;
+  if (!unchecked_ranges_.empty() && state_.now >= next_check_time_) {
+    for (const Leg* leg : state_.legs.list_legs()) {
+      for (const Attempt& attempt : leg->attempts) {
+        const auto entry =
+            unchecked_ranges_.find(make_hop_key(attempt.source_host, attempt.destination_host));
+        if (leg->end == 0 && entry != unchecked_ranges_.end())
+          signaling_loss_ = enclose_ranges(signaling_loss_, entry->second);
+      }
+    }
+    unchecked_ranges_.clear();
+    next_check_time_ = state_.now + kIntervalPerLeg * static_cast<Duration>(state_.legs.size());
+  }
+  if (signaling_loss_.is_empty()) return {};
+  // Other nodes are told only the losses that end after the previous watermark.
+  const TimeRange loss = {std::exchange(signaling_loss_, {}).start, state_.now + 1};
+  state_.signaling_loss_end = std::max(state_.signaling_loss_end, loss.end);
+  return loss;
 }
 
 TimeRange DecryptionGaps::find_range(const Leg& leg, Cause cause) const {

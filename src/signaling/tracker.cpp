@@ -395,6 +395,10 @@ void Tracker::add_decryption_failure(const DecryptionFailure& failure) {
   implementation_->get_decryption_gaps().add_failure(failure);
 }
 
+TimeRange Tracker::take_undecrypted_range() {
+  return implementation_->get_decryption_gaps().take_signaling_loss();
+}
+
 void Tracker::refresh_leg(const LegId& leg) {
   TrackerState& state = implementation_->get_state();
   Leg* entry = state.legs.find_leg(leg);

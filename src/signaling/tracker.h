@@ -95,6 +95,8 @@ class Tracker {
   // Reports that the capture may have missed signaling in `range`.
   void add_signaling_loss(const TimeRange& range);
   void add_decryption_failure(const DecryptionFailure& failure);
+  // See DecryptionGaps::take_signaling_loss.
+  TimeRange take_undecrypted_range();
   // Reports that `leg` has media, so that it does not time out. Once per slice is sufficient.
   void refresh_leg(const LegId& leg);
   // False if add_media_bridge would have no effect.

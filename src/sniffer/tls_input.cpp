@@ -34,7 +34,7 @@ Task<> TlsInput::start_key_clients() {
 Task<> TlsInput::follow_key_log(RemoteKeyLog& key_log) {
   for (KeyClient client(key_log.address);;) {
     StatusOr<KeyClient::Keys> keys = co_await client.fetch_keys(context_.network);
-    key_log.status = keys.status();
+    key_log.status = keys.ok() ? keys->file_status : keys.status();
     key_log.is_loaded |= !keys.ok() || !keys->has_more;
     if (keys.ok()) {
       source_.add_keys(std::move(keys->lines));

@@ -7,7 +7,7 @@
 namespace callcap {
 namespace {
 
-// The request is a cursor. The response is the next cursor and lines.
+// The request is a cursor. The response is the next cursor, a sized error message and lines.
 constexpr char kReadKeysMethod[] = "tls.read_keys";
 constexpr size_t kMaxResponseSize = 4 << 20;
 constexpr Duration kReadInterval = 10 * kMillisecond;
@@ -40,21 +40,20 @@ Task<StatusOr<Message>> KeyServer::serve_keys(Message request) {
   const bool is_new = reader.cursor == 0 || decode_cursor(request.body) != reader.cursor;
   if (is_new) reader.files = std::vector<KeyLogReader>(key_logs_.begin(), key_logs_.end());
   const uint64_t cursor = reader.cursor = loop_.generate_random() | 1;
-  std::string body = encode_cursor(cursor);
+  std::string lines;
+  Status status;
   const Timestamp deadline = loop_.get_monotonic_time() + (is_new ? 0 : kMaxWaitTime);
   // A later request of the reader takes over its files.
   while (reader.cursor == cursor) {
-    Status status;
+    status = absl::OkStatus();
     for (KeyLogReader& file : reader.files)
-      status.Update(file.read_lines([&](std::string_view lines) { body += lines; }, kMaxResponseSize));
-    if (body.size() > sizeof cursor) break;
-    if (loop_.get_monotonic_time() >= deadline) {
-      CO_RETURN_IF_ERROR(status);
-      break;
-    }
+      status.Update(file.read_lines([&](std::string_view text) { lines += text; }, kMaxResponseSize));
+    if (!lines.empty() || loop_.get_monotonic_time() >= deadline) break;
     co_await sleep_for(loop_, kReadInterval);
   }
-  co_return Message{.body = std::move(body)};
+  Bytes error;
+  ByteWriter(error).write_sized_bytes(as_bytes(get_message(status)));
+  co_return Message{.body = encode_cursor(cursor).append(as_text(error)).append(lines)};
 }
 
 Task<StatusOr<KeyClient::Keys>> KeyClient::fetch_keys(Network& network) {
@@ -62,9 +61,13 @@ Task<StatusOr<KeyClient::Keys>> KeyClient::fetch_keys(Network& network) {
       address_.endpoint, kReadKeysMethod, {.body = encode_cursor(cursor_), .peer_name = address_.name},
       kRequestTimeout);
   CO_RETURN_IF_ERROR(add_context(response.status(), "cannot read the keys of " + address_.name));
-  const std::string& body = response->body;
-  cursor_ = decode_cursor(body);
-  co_return Keys{body.substr(std::min(sizeof cursor_, body.size())), body.size() >= kMaxResponseSize};
+  ByteReader reader(as_bytes(response->body));
+  cursor_ = reader.read_fixed<uint64_t>();
+  const std::string_view error = as_text(reader.read_sized_bytes());
+  const std::string_view lines = as_text(reader.get_remaining());
+  co_return Keys{
+      std::string(lines), lines.size() >= kMaxResponseSize,
+      error.empty() ? absl::OkStatus() : absl::UnavailableError(fmt::format("{}: {}", address_.name, error))};
 }
 
 }  // namespace callcap

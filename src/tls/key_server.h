@@ -38,6 +38,7 @@ class KeyClient {
   struct Keys {
     std::string lines;
     bool has_more = false;
+    Status file_status;  // Of a key log that the server cannot read.
   };
 
   explicit KeyClient(KeyServerAddress address) : address_(std::move(address)) {}

@@ -62,10 +62,14 @@ void KeyStore::add_line(std::string_view line) {
   if (server_random.size() == sizeof(Random) && suite_id.size() == sizeof(uint16_t))
     entry->session = {random, load_unaligned<Random>(as_bytes(server_random).data()),
                       load_be16(as_bytes(suite_id).data())};
-  if (sessions_.size() <= max_session_count_) return;
-  index_.erase(sessions_.front().session.client_random);
-  sessions_.pop_front();
-  ++removed_count_;
+  for (; sessions_.size() > max_session_count_; sessions_.pop_front(), ++removed_count_) {
+    const Random& oldest = sessions_.front().session.client_random;
+    if (retained_.contains(oldest)) {
+      index_[oldest] = &sessions_.emplace_back(sessions_.front());
+    } else {
+      index_.erase(oldest);
+    }
+  }
 }
 
 const SessionSecrets* KeyStore::find_secrets(const Random& client_random) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <deque>
 
@@ -34,6 +35,10 @@ class KeyStore {
   // Ignores the lines of `text` that are malformed or have no application secret.
   void add_lines(std::string_view text);
 
+  // The limit on the sessions never removes this one. It must exceed their number.
+  void retain_session(const Random& client_random) { retained_.insert(client_random); }
+  void release_sessions() { retained_.clear(); }
+
   // Returns null if there are none. add_lines invalidates the result.
   const SessionSecrets* find_secrets(const Random& client_random) const;
   // Oldest first.
@@ -48,6 +53,7 @@ class KeyStore {
   std::deque<SessionSecrets> sessions_;
   uint64_t removed_count_ = 0;
   absl::flat_hash_map<Random, SessionSecrets*> index_;
+  absl::flat_hash_set<Random> retained_;
 };
 
 }  // namespace callcap::tls

@@ -7,8 +7,9 @@
 namespace callcap::tls {
 namespace {
 
-// The receiver has the bytes, so only a capture that reorders packets can still deliver them.
-constexpr Duration kAcknowledgedTimeout = 500 * kMillisecond;
+// The receiver has the bytes, so only a capture that reorders packets can still deliver them. The
+// attribution of media must know the loss soon.
+constexpr Duration kAcknowledgedTimeout = 50 * kMillisecond;
 constexpr Duration kRetransmissionTimeout = 8 * kSecond;
 // Exceeds the longest interval between two retransmissions.
 constexpr Duration kAbandonedRangeLifetime = 128 * kSecond;

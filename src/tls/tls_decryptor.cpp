@@ -32,7 +32,15 @@ class TlsDecryptor::Implementation {
     ports_.push_back(kSipOverTlsPort);
   }
 
-  void add_keys(std::string_view lines) { keys_.add_lines(lines); }
+  void add_keys(std::string_view lines) {
+    // The key of a restored connection can be followed by more keys than the store holds.
+    if (std::exchange(has_restored_connections_, false)) {
+      keys_.release_sessions();
+      connections_.visit_values(
+          [&](const Connection& connection) { keys_.retain_session(connection.get_client_random()); });
+    }
+    keys_.add_lines(lines);
+  }
 
   std::span<Observation> decrypt_packets(std::span<const Observation> observations,
                                          std::span<const CaptureInterface> interfaces) {
@@ -102,6 +110,7 @@ class TlsDecryptor::Implementation {
   }
 
   bool restore_connections(ByteView state) {
+    has_restored_connections_ = true;
     for (ArchiveReader archive(state); !archive.is_at_end();) {
       uint64_t key = 0;
       bool exists = false;
@@ -227,7 +236,8 @@ class TlsDecryptor::Implementation {
   Timestamp budget_time_ = 0;
   ExpiringMap<Connection> connections_{kIdleTimeout, kMaxConnectionCount};
   size_t buffered_size_ = 0;
-  std::set<uint64_t> active_keys_;  // Of the connections that have pending data or are closed.
+  bool has_restored_connections_ = false;  // Since the last keys.
+  std::set<uint64_t> active_keys_;         // Of the connections that have pending data or are closed.
   std::set<uint64_t> changed_keys_;
   std::vector<Observation> output_;
   std::vector<Bytes> frames_;  // Of the derived packets in `output_`.

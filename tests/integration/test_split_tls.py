@@ -112,6 +112,34 @@ def test_failed_attempt_without_any_readable_message_is_in_a_gap(tmp_path, has_k
     assert [is_in_gap(manifest, time) for time, *_ in missing] == [True] * len(hidden)
 
 
+@pytest.mark.parametrize("delay_seconds", [0.1, 5, 40])
+@pytest.mark.parametrize("has_key", [False, True])
+def test_hidden_call_stays_out_of_the_previous_dump_on_its_ports(tmp_path, has_key, delay_seconds):
+    capture = TlsCapture(tmp_path)
+    add_call(capture, "a", 0, 10000)
+    add_call(capture, "b", 3 + delay_seconds, 10000)
+    if has_key:
+        capture.encrypt_messages(is_lost=lambda message: message.time > 2.9)
+    else:
+        capture.encrypt_messages(rekey_time=2.9)
+    manifest, path = capture.split_calls("--tls-key-log", capture.key_log)[0]["a"]
+    assert manifest["packet_count"] == len(read_derived_messages(path, "derived-tls")) + RTP_PACKET_COUNT
+
+
+def test_peer_without_key_and_calls_costs_other_calls_nothing(tmp_path):
+    capture = TlsCapture(tmp_path)
+    add_call(capture, "a", 0, 10000)
+    add_call(capture, "b", 4, 10000)
+    for index in range(100):
+        capture.send_udp("", index / 10 - 1, (OTHER_CALLER, 5060), (SERVER, 5060), b"\r\n\r\n")
+    capture.encrypt_messages(ssl.TLSVersion.TLSv1_2)
+    remove_key(capture, 0)
+    calls, warnings = capture.split_calls("--tls-key-log", capture.key_log)
+    assert OTHER_CALLER in warnings
+    assert [(manifest["gaps"], manifest["packet_count"]) for manifest, _ in calls.values()] == [
+        ([], 12 + RTP_PACKET_COUNT)] * 2
+
+
 def remove_key(capture, connection_index):
     lines = [line for line in capture.key_log.read_text().splitlines() if line.startswith("CLIENT_RANDOM")]
     del lines[connection_index]

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import math
 import socket
 import ssl
 import struct
@@ -104,15 +105,20 @@ class TlsCapture(LabelledCapture):
         self.messages.append(Message(time, *ends, data.replace(b"SIP/2.0/UDP", b"SIP/2.0/TLS"), call))
 
     def encrypt_messages(self, version=ssl.TLSVersion.TLSv1_3, is_lost=lambda message: False,
-                         uses_websocket=False):
-        contexts = create_contexts(create_certificate(self.directory), version)
+                         uses_websocket=False, rekey_time=math.inf):
+        """From `rekey_time` on, the hosts use new connections, whose keys are not logged."""
+        certificate = create_certificate(self.directory)
+        contexts, handshake_time = create_contexts(certificate, version), -5
         contexts[1].keylog_filename = self.key_log
         connections = {}
         for message in sorted(self.messages):
+            if handshake_time < rekey_time <= message.time:
+                contexts, handshake_time = create_contexts(certificate, version), rekey_time
+                connections = {}
             side = int(message.source[0] == SERVER)
             ends = (message.destination, message.source) if side else (message.source, message.destination)
             if ends not in connections:
-                connections[ends] = Connection(self.frames[SERVER], contexts, ends, -5)
+                connections[ends] = Connection(self.frames[SERVER], contexts, ends, handshake_time)
                 if uses_websocket:
                     connections[ends].send_text(0, -4, b"GET / HTTP/1.1\r\nUpgrade: websocket\r\n\r\n")
                     connections[ends].send_text(1, -3, b"HTTP/1.1 101 Switching Protocols\r\n\r\n")

@@ -165,12 +165,19 @@ class Phones:
         if not trunk:
             connection.writer.close()
 
-    async def run_calls(self, proxies_by_call_id, interval_seconds):
+    def close_media_sockets(self):
+        while self.media_sockets:
+            self.media_sockets.pop().transport.close()
+
+    async def start_callee(self):
         async def accept_connection(*streams):
             await Connection(self, *streams, self.callee_queues).read_messages()
 
-        server = await asyncio.start_server(accept_connection, CALLEE_ADDRESS, TLS_PORT,
-                                            ssl=create_contexts(self.certificate)[1])
+        return await asyncio.start_server(accept_connection, CALLEE_ADDRESS, TLS_PORT,
+                                          ssl=create_contexts(self.certificate)[1])
+
+    async def run_calls(self, proxies_by_call_id, interval_seconds):
+        server = await self.start_callee()
         trunks = {(proxy, version): await self.open_connection(proxy, version)
                   for proxy in set(proxies_by_call_id.values()) for version in TLS_VERSIONS}
         calls = []
@@ -182,5 +189,4 @@ class Phones:
             await asyncio.sleep(interval_seconds)
         await asyncio.gather(*calls)
         server.close()
-        for media in self.media_sockets:
-            media.transport.close()
+        self.close_media_sockets()

@@ -33,6 +33,16 @@ TEST(KeyStoreTest, RemovesTheOldestSessionsBeyondItsLimit) {
   }
 }
 
+TEST(KeyStoreTest, KeepsARetainedSession) {
+  tls::KeyStore keys(2);
+  tls::Random random;
+  random.fill(0x11);
+  keys.retain_session(random);
+  for (const char digit : std::string("123456")) keys.add_lines(make_line(digit));
+  EXPECT_EQ(keys.get_sessions().size(), 2);
+  EXPECT_EQ(keys.find_secrets(random)->master_secret.size(), 48);
+}
+
 class KeyLogReaderTest : public testing::Test {
  protected:
   void append_text(const std::string& text, const char* name = "keys") {
