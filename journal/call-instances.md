@@ -43,8 +43,14 @@ Bracketed messages are missed, and `a` and `b` are To tags.
 | INVITE, 407, [loss], INVITE | INVITE, 407, [INVITE, 200, BYE], INVITE | The same |
 | A dialog, BYE, [loss], a late re-INVITE that is accepted | A dialog, BYE, [INVITE, 200 with the same tag], a re-INVITE | The same. A party that follows RFC 3261 answers the late one with 481, which joins it |
 | A server answers, and returns the call from another address over 40 s later | Two concurrent calls of devices with constant identifiers | The same, each with its own packets and end |
-| A dialog, [loss], BYE | A dialog, [BYE, INVITE, 200 with the same tag], BYE | One call, with a gap for the outage. Separating would split every call that spans an outage |
-| A request of the present call | A delayed new request of the previous call with both tags | The present call, as for the receiver. No gap states this |
+| A dialog, [loss], BYE | A dialog, [BYE, INVITE, 200 with the same tag], BYE | One call, with a gap for the outage whose message names this possibility. Separating would split every call that spans an outage |
+| A request of the present call | A delayed new request of the previous call with both tags | The present call, as for the receiver. If the first ended under 32 s before the answer, the two list each other in `related_calls`. A gap would make every complete call of such devices inexact |
+
+## The child of a missed redial
+
+A B2BUA that misses a rejection and the next INVITE links the redial's child to the first call, and starts an instance only at its next response. If the child's link
+follows the loss, the next instance's INVITE preceded it, so the boundary moves to that link. Without a reported loss, the child must last until that instance.
+The link also gave the parent's record a later time, which made it look as if the parent had a message after the loss.
 
 ## Cost
 

@@ -55,5 +55,6 @@ A relay's report from a port that it disclosed 2 s later was the silent loss of 
 - **Deleting the rule for streams that start just after a call's end.** A node that sees the port's SIP or relay control knows every call on it, so the rule is
   sound there. Requiring that everywhere failed three tests that expect such a stream in its dump. One of them, `DeadMediaNodesCauseNoGap`, has the same
   captures as a dead media node that has just begun to forward SIP. That case stays undecidable, and its stream is marked `is_attributed_by_address`.
-- **Distrusting transcoded copies.** A round has 873 of them, so withholding those on reused ports would probably exceed the limit. It was not measured.
+- **Distrusting equal numbering.** An output with the sequence number and timestamp of an input quotes 48 of its bits. Distrusting that withheld the stream of
+  `rtpengine-transcoded-stale-sender`, which is exact. Equal timing alone no longer decides against the port's holder: an announcement that coincided with a stale sender gave 318 foreign packets.
 - **The kernel's socket cookie** was not tried.

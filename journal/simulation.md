@@ -205,4 +205,3 @@ gap, and get a new revision at their BYE.
   end of the same leg could end an unanswered one. Any leg's end now does, if the node missed that time.
 - In a21918 (overload), a shed call's sender continued on the addresses of the next call. That call got the documented `shed` gap
   for a continued SSRC, which the simulation rejects in a call without a fault. That seed now draws other traffic and passes, so the case is not shown.
-- If an outage hides a rejection and a redial with the same Call-ID and numbers, the redial's child leg still joins the first call.

@@ -22,4 +22,4 @@ call. An INVITE response or a BYE with a known CSeq and another branch starts a 
 If the first BYE was captured, a request with a higher CSeq is likewise either late or of a new call. The expected failures are
 `KnownIssueOutageHidesAByeAndTheSetupOfACallWithBothTags` and `KnownIssueCallThatRepeatsBothTagsIsErasedWithThePreviousCall`.
 
-**Since [instances](../call-instances.md).** A repeated answer has a known transaction and stays in its call, also with an ACK. An accepted new request after the BYE is a related call. `InstanceDeletionTest` has both. Only a missed BYE followed by a missed setup still joins two calls, inside the gap of that outage.
+**Since [instances](../call-instances.md).** A repeated answer has a known transaction and stays in its call, also with an ACK. An accepted new request after the BYE is a related call. `InstanceDeletionTest` has both. Only a missed BYE followed by a missed setup still joins two calls, inside the gap of that outage, whose message says so.

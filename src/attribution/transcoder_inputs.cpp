@@ -252,6 +252,18 @@ std::optional<Ownership> find_undisclosed_input(const RangeContext& context) {
   return result;
 }
 
+// Equal timing can be a coincidence. On a port that another call holds, it names only a candidate.
+RangeSource weigh_inferred_source(RangeSource source, const BindingMatches& matches) {
+  const auto is_other_holder = [&](const BindingMatch& match) {
+    return match.is_current() && !source.ownership.is_attributed_to(match.binding->call);
+  };
+  if (source.ownership.is_attributed() && std::ranges::any_of(matches, is_other_holder)) {
+    source.kind = SourceKind::kSameSender;
+    source.identifies_sender = true;
+  }
+  return source;
+}
+
 }  // namespace
 
 TranscoderInputs find_transcoder_inputs(const RangeContext& context, const BindingMatches& matches,
@@ -280,7 +292,7 @@ TranscoderInputs find_transcoder_inputs(const RangeContext& context, const Bindi
           std::max(end, input->get_last_packet_time(input->find_range_index(context.start)) + kTimeTolerance);
     }
   }
-  if (inputs.foreign_input && driver.exists()) return {true, driver};
+  if (inputs.foreign_input && driver.exists()) return {true, weigh_inferred_source(driver, matches)};
   if (end != 0 && end <= context.stream.last_time && context.has_elapsed(end + kSecond))
     splits.push_back({context.stream.id, end});
   return inputs;

@@ -127,11 +127,14 @@ class InstanceComparison {
              are_equal_numbers(instance.from_number, later_.from_number));
   }
 
+  // The time of a record can follow its last message, so only the start shows that no loss has followed.
   bool fits_pending_attempt() const {
-    const auto is_pending = [](const Instance::Attempt& attempt) { return attempt.final_status == 0; };
+    const auto is_pending = [&](const Instance::Attempt& attempt) {
+      return attempt.final_status == 0 && later_.loss_end <= attempt.start;
+    };
     return later_.attempts.empty() && std::ranges::any_of(call_, [&](const Instance& instance) {
              return compare_numbers(instance, later_) == Numbers::kEqual &&
-                    (instance.attempts.empty() ? answer_time_ == 0
+                    (instance.attempts.empty() ? answer_time_ == 0 && later_.loss_end <= instance.start
                                                : std::ranges::any_of(instance.attempts, is_pending));
            });
   }

@@ -26,6 +26,7 @@ struct CallLeg {
   std::optional<Timestamp> undecided_start;
   bool has_undecided_successor = false;
   bool may_continue_deleted_call = false;
+  bool shares_dialog = false;  // An adjacent call has both tags, so a late request can be in the wrong one.
 
   // True if no node saw the first INVITE.
   bool is_start_missed() const;

@@ -488,7 +488,9 @@ class GapFinder {
     const bool may_continue = end_.is_open || may_hide_cause || (!is_answered && outage_end > end_.time);
     // The missed signaling may be what links a leg that started before the outage.
     const bool may_hide_link = may_forward && (!is_answered || outage_start <= call_.find_answer_time());
-    add_hidden_range(node, {may_hide_link ? window_.start : outage_start, get_hidden_end(may_continue)});
+    add_hidden_range(
+        node, {may_hide_link ? window_.start : outage_start, get_hidden_end(may_continue)},
+        is_answered ? ", or its end and the setup of another call with the same Call-ID and tags" : "");
   }
 
   // A node that missed the offer cannot recognize the early media that it sends without SDP.
@@ -507,9 +509,10 @@ class GapFinder {
   }
 
   // A missed SDP or INVITE can name any node.
-  void add_hidden_range(const std::string& failed_node, TimeRange range) {
-    const std::string message = fmt::format(
-        "{} missed signaling, which may hide a whole leg or a media address of this call", failed_node);
+  void add_hidden_range(const std::string& failed_node, TimeRange range, std::string_view other_risks = "") {
+    const std::string message =
+        fmt::format("{} missed signaling, which may hide a whole leg or a media address of this call{}",
+                    failed_node, other_risks);
     add_call_gap(range, /*may_hide_leg=*/true, GapReason::kSignalingOutage, message);
   }
 

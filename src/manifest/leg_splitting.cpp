@@ -9,6 +9,9 @@
 namespace callcap {
 namespace {
 
+// Timer F of RFC 3261.
+constexpr Duration kMaxRequestDelay = 32 * kSecond;
+
 using RecordSpan = std::span<const pb::Record* const>;
 
 std::vector<const pb::Record*> find_latest_states(RecordSpan records) {
@@ -221,17 +224,51 @@ std::vector<Instance> list_first_instances(std::span<const LegStart> starts) {
   return instances;
 }
 
-// True if `leg` has no end, and a B2BUA still had a dialog for it at `time`, or had just received its BYE.
-bool has_child_until(const CallLeg& leg, const ChildSpans& child_spans, Timestamp time) {
+// What the children of a call without an end show about the next instance, whose INVITE was missed.
+struct ChildEvidence {
+  bool spans_loss = false;  // The B2BUA had a dialog for the call from before the loss until that instance.
+  // Otherwise, of the first child that may have followed the missed INVITE. The earlier call was over by
+  // then.
+  Timestamp next_link_time = kMaxTimestamp;
+};
+
+ChildEvidence inspect_children(const CallLeg& leg, const ChildSpans& child_spans, const LegStart& next) {
   const auto has_ended = [](const pb::Record* record) {
     return record->leg_state().end() != 0 && record->leg_state().end_reason() != "no_response";
   };
-  const auto [first, last] = child_spans.equal_range(leg.id);
-  return std::ranges::none_of(leg.states, has_ended) && std::any_of(first, last, [&](const auto& entry) {
-           const TimeRange& span = entry.second;
-           return leg.scope.start <= span.start && span.start < leg.find_history().last_time + kForkWindow &&
-                  span.end > std::max(span.start, time - kForkWindow);
-         });
+  ChildEvidence evidence;
+  if (std::ranges::any_of(leg.states, has_ended)) return evidence;
+  const DialogHistory history = leg.find_history();
+  const Timestamp loss_end = next.record->leg_state().signaling_loss_end();
+  const bool is_loss_reported = loss_end > leg.start;
+  for (auto [entry, last] = child_spans.equal_range(leg.id); entry != last; ++entry) {
+    const TimeRange& span = entry->second;
+    if (span.start < leg.scope.start) continue;
+    const bool reaches_next = span.end > std::max(span.start, next.time - kForkWindow);
+    const bool may_follow_loss =
+        span.start >= (is_loss_reported ? loss_end : std::max(leg.start, history.answer_time) + kForkWindow);
+    if (!may_follow_loss) {
+      evidence.spans_loss |= reaches_next && span.start < history.last_time + kForkWindow;
+    } else if (span.start < next.time && history.answer_time == 0 && (is_loss_reported || reaches_next)) {
+      evidence.next_link_time = std::min(evidence.next_link_time, span.start);
+    }
+  }
+  return evidence;
+}
+
+// A request of `earlier` that is delayed beyond the setup of `later` is taken for one of `later`, also by its
+// receiver.
+void mark_repeated_dialog(CallLeg& earlier, CallLeg& later) {
+  const auto repeats_dialog = [&](const pb::Record* record) {
+    const Instance instance = read_instance(*record);
+    return record->leg_state().is_instance() && instance.answer_time != 0 &&
+           std::ranges::any_of(earlier.states, [&](const pb::Record* other) {
+             const Instance previous = read_instance(*other);
+             return previous.answer_time != 0 && have_common_dialog(previous, instance) &&
+                    instance.answer_time < previous.last_time + kMaxRequestDelay;
+           });
+  };
+  if (std::ranges::any_of(later.states, repeats_dialog)) earlier.shares_dialog = later.shares_dialog = true;
 }
 
 // Notes that `earlier` and `later` may be parts of one call.
@@ -400,11 +437,14 @@ void split_legs(RecordSpan records, const ReversedStarts& reversed_starts, const
                       ? decide_reuse(instances, list_first_instances(later_starts))
                       : decide_for_earlier_release(legs.back(), reversed_states, later_starts);
     if (!state.is_start_missed() && is_reuse_after_refusal(refusals, later_starts)) reuse = Reuse::kOtherCall;
-    if (reuse == Reuse::kUndecided && state.is_start_missed() &&
-        has_child_until(legs.back(), child_spans, start->time))
-      reuse = Reuse::kSameCall;
+    const ChildEvidence children = reuse == Reuse::kUndecided && state.is_start_missed()
+                                       ? inspect_children(legs.back(), child_spans, *start)
+                                       : ChildEvidence{};
+    if (children.spans_loss) reuse = Reuse::kSameCall;
     if (reuse != Reuse::kSameCall && !is_in_shed_overlap(legs.back(), *start, records)) {
-      const Timestamp boundary = find_scope_end(legs.back(), *start);
+      const Timestamp boundary =
+          std::min(find_scope_end(legs.back(), *start),
+                   std::max(children.next_link_time - kScopeMargin, legs.back().start + 1));
       legs.back().scope.end = boundary;
       legs.push_back({.id = id, .start = start->time, .scope = {boundary, kMaxTimestamp}});
       if (reuse == Reuse::kUndecided) mark_undecided(legs.end()[-2], legs.back());
@@ -461,6 +501,8 @@ void split_legs(RecordSpan records, const ReversedStarts& reversed_starts, const
     if (legs[index].undecided_start) next.undecided_start = legs[index].undecided_start;
     legs.erase(legs.begin() + index);
   }
+  for (size_t index = first_index; index + 1 < legs.size(); ++index)
+    mark_repeated_dialog(legs[index], legs[index + 1]);
   for (const pb::Record* record : records) {
     CallLeg& leg = *find_leg(record);
     // A shed leg has no LegRecord, and a gap can precede its start.

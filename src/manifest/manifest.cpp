@@ -238,7 +238,8 @@ void add_related_calls(const Call& call, pb::Manifest& manifest) {
       related.set_other_call_id(format_manifest_id({record->time(), from_proto(related.other())}));
   }
   for (const CallLeg& leg : call.legs) {
-    if ((!leg.undecided_start && !leg.has_undecided_successor && !leg.may_continue_deleted_call) ||
+    if ((!leg.undecided_start && !leg.has_undecided_successor && !leg.may_continue_deleted_call &&
+         !leg.shares_dialog) ||
         call.has_other_use(leg))
       continue;
     pb::LinkRecord& related = *manifest.add_related_calls();

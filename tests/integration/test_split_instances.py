@@ -3,6 +3,7 @@
 import pytest
 from labelled_capture import CALLEE, CALLER, RELAY, SERVER, Dialog, LabelledCapture
 from test_split_cases import split_manifests
+from test_split_removed_packets import find_violations
 
 OTHER_CALLER = "198.19.0.2"
 OTHER_CALLEE_NUMBER = "33155501234"
@@ -186,3 +187,38 @@ def test_returned_leg_that_reuses_its_identifiers_joins_the_call(tmp_path, node,
     establish_dialog(second, 10, 20, 10)
     second.send_bye(20.02)
     capture.assert_dumps(tmp_path)
+
+
+@pytest.mark.parametrize("pause", [1, 60])
+def test_calls_with_both_tags_are_related_while_a_late_request_can_arrive(tmp_path, pause):
+    capture = LabelledCapture()
+    for call, start in ("first", 0), ("second", 5 + pause):
+        dialog = make_dialog(capture, call, to_tag="callee")
+        establish_dialog(dialog, start, start + 5)
+        dialog.send_bye(start + 5.01)
+    capture.assert_dumps(tmp_path)
+    for manifest in split_manifests(tmp_path / "input", tmp_path / "manifests"):
+        assert [call["evidence"] for call in manifest["related_calls"]] == ["same_identifiers"] * (pause == 1)
+
+
+@pytest.mark.parametrize("has_first_child", [False, True])
+@pytest.mark.parametrize("to_number", ["442079460000", OTHER_CALLEE_NUMBER])
+def test_child_of_a_redial_without_a_captured_invite_stays_out_of_the_first_call(
+        tmp_path, to_number, has_first_child):
+    capture, header = LabelledCapture(), "X-CID: constant\r\n"
+    first = make_dialog(capture, "first")
+    first.send_invite(0, (CALLER, 4000))
+    if has_first_child:
+        child = Dialog(capture, "first", SERVER, CALLEE, invite_headers=header)
+        child.send_invite(0.01, (SERVER, 6002))
+        child.send_message(1, "INVITE", 486)
+    second = make_dialog(capture, "second", to_number=to_number)
+    child = Dialog(capture, "second", SERVER, CALLEE, to_number=to_number, invite_headers=header)
+    child.send_invite(6, (SERVER, 6012))
+    child.send_answer(10, (CALLEE, 4000))
+    second.send_answer(10.01, (SERVER, 6010))
+    capture.send_audio("second", 10.1, 13, (CALLER, 4002), (SERVER, 6010), (SERVER, 6012), (CALLEE, 4000))
+    second.send_bye(13)
+    child.send_bye(13.01)
+    capture.write_case(tmp_path, allow_gaps=True)
+    assert list(find_violations(tmp_path)) == []

@@ -213,6 +213,16 @@ TEST(MissedSignalingTest, KnownIssueOutageHidesAByeAndTheSetupOfACallWithBothTag
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(violations, IsEmpty()), "foreign");
 }
 
+// One call that spans the outage has the same messages.
+TEST(MissedSignalingTest, GapStatesThatAnOutageCanHideAByeAndTheSetupOfACallWithBothTags) {
+  for (const bool loses_state : {false, true}) {
+    OutageRun run({send_call_with_constant_tag, send_call_with_constant_tag, 5, {}, kProxy, loses_state});
+    const Steps steps = run.get_script().get_steps();
+    EXPECT_THAT(run.find_violations(find_step(steps, "first:BYE"), find_step(steps, "second:ACK")),
+                ::testing::Each(::testing::AnyOf("foreign", "erased")));
+  }
+}
+
 TEST(MissedSignalingTest, OutageOfTheGatewayInALateReinvite) {
   for (const double pause_seconds : {5, 50}) {
     check_outages(

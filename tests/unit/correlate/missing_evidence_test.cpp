@@ -319,6 +319,20 @@ TEST_F(TranscodedStaleSenderTest, OutputThatFollowsEachPacketOfTheCallsOwnInputI
   expect_exact_call(fabric, next);
 }
 
+TEST_F(MissingEvidenceTest, AnnouncementThatCoincidesWithAStaleSenderStaysOutOfItsCall) {
+  next.callee = make_call(2).callee;
+  fabric.send_call(0, 5, first, 10);
+  fabric.start_call(5.5, next);
+  const Endpoint rebound_caller = {first.caller.address, static_cast<uint16_t>(first.caller.port + 10)};
+  fabric.send_rtp(5.82, 9, {{rebound_caller, first.access}}, 10, first.id);
+  fabric.send_rtp(5.8205, 9.0005, {{next.core, next.callee}}, 77, next.id, -200);
+  fabric.send_rtp(5.83, 20, {{next.caller, next.access}}, 20, next.id, -100);
+  fabric.end_call(20, next);
+  fabric.run_until(100);
+  expect_no_foreign_packet_or_silent_loss(first);
+  expect_no_foreign_packet_or_silent_loss(next);
+}
+
 TEST_F(MissingEvidenceTest, RtcpThatPrecedesItsRtpIsAddedAfterALongPartition) {
   const Call running = make_call(3);
   fabric.send_call(0, 110, running, 30);

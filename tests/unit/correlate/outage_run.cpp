@@ -131,7 +131,14 @@ void OutageRun::check_calls() {
     const std::set<PacketKey> packets = list_packets(call);
     std::set<std::string> call_owners;
     for (const PacketKey& packet : packets) call_owners.insert(owners_.at(packet));
+    const CallEnd end = find_call_end(call, coverage);
+    const std::vector<pb::ManifestGap> gaps = find_live_gaps(call, end, coverage);
+    const auto states_doubt = [](const pb::ManifestGap& gap) {
+      return gap.message().find("another call with the same Call-ID and tags") != std::string::npos;
+    };
     if (call_owners.size() > 1) violations_.insert("foreign");
+    if (call_owners.size() > 1 && std::ranges::none_of(gaps, states_doubt))
+      violations_.insert("unstated_merge");
     if (call_owners.size() != 1) continue;
     const std::string& owner = *call_owners.begin();
     parts[owner].push_back(std::ranges::any_of(
@@ -139,10 +146,8 @@ void OutageRun::check_calls() {
     if (parts[owner].size() > 1 && !can_be_split(owner)) violations_.insert("split");
     if (parts[owner].size() > 1 && std::ranges::count(parts[owner], false) != 0)
       violations_.insert("unrelated");
-    const CallEnd end = find_call_end(call, coverage);
     if (script_.has_end(owner) && end.time > get_time(script_.get_next_step_time() + kTailSeconds))
       violations_.insert("unended");
-    const std::vector<pb::ManifestGap> gaps = find_live_gaps(call, end, coverage);
     for (const auto& [packet, packet_owner] : owners_) {
       const auto covers_packet = [&](const pb::ManifestGap& gap) {
         return gap.node() == packet.first && from_proto(gap.range()).contains(packet.second);
