@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/directory_name.h"
 #include "correlate/bridge_search.h"
 #include "correlate/inherited_media.h"
 #include "correlate/trailing_streams.h"
@@ -331,6 +332,10 @@ void EngineCore::add_datagram(const MediaDatagram& datagram) {
 }
 
 void EngineCore::add_peer_update(const pb::PeerUpdate& update) {
+  if (update.sender() == kDirectoryName) {
+    for (const std::string& route : update.signaling()) tracker_->add_peer_item(update.sender(), route);
+    return drain_tracker();
+  }
   // A later state of this node has acknowledged the missing updates, and may have published their receipts.
   if (state_.coverage.get_source_watermark(update.sender()) <
       std::min(update.previous_watermark(), downtime_end_))

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "index/chunk.h"
+#include "index/question_keys.h"
 #include "index/search_table.h"
 #include "manifest/timeouts.h"
 
@@ -71,9 +72,10 @@ LegRowSummary summarize_leg_row(std::string_view values) {
 }
 
 // `values` are the canonical ones of a catalog or coverage row. Coverage is not in the expiry queue.
-Timestamp get_retention_start(std::string_view key, std::string_view values, Timestamp now) {
+Timestamp get_retention_start(std::string_view key, std::string_view values, Timestamp now, Duration retention) {
   if (get_table(key) == Table::kCoverage) return kMaxTimestamp;
-  return std::max(now, parse_message<pb::CatalogValue>(take_value(values).value_or("")).expires_at());
+  const Timestamp expiry = std::max(now, parse_message<pb::CatalogValue>(take_value(values).value_or("")).expires_at());
+  return key.starts_with(make_catalog_key(kQuestionKeyPrefix)) ? std::max<Timestamp>(0, expiry - retention) : expiry;
 }
 
 }  // namespace
@@ -152,7 +154,7 @@ Status RowTable::add_row(const pb::Row& row, const LegPredicate& is_unsealed, Up
     ASSIGN_OR_RETURN(const pb::Row stored, read_row(key));
     const std::string merged = merge_values(key, stored.values() + row.values());
     if (merged != stored.values())
-      add_chunk(key, merged, get_retention_start(key, merged, update.now), update);
+      add_chunk(key, merged, get_retention_start(key, merged, update.now, retention_), update);
     return absl::OkStatus();
   }
   std::string values = merge_values(key, row.values());

@@ -7,6 +7,7 @@
 #include "cluster/synchronized_clock.h"
 #include "index/deletion_witness.h"
 #include "index/row.h"
+#include "directory/rpc_methods.h"
 #include "index/rpc_methods.h"
 #include "index/segment_check.h"
 #include "index/write_permission.h"
@@ -44,6 +45,7 @@ constexpr std::pair<std::string_view, RoleMask> kRequiredRoles[] = {
     {kRebuildChunk.name, kStore},       {kReadRows.name, kStore | kIndex | kApi},
     {kSearchCalls.name, kApi},          {kListDigests.name, kIndex},
     {kExchangeState.name, kIndex},      {kKeepBlock.name, kIndex},
+    {kFindNodes.name, kSniffer}, {kStoreQuestions.name, kSniffer}, {kReadQuestions.name, kSniffer},
     {kGetPlan.name, kSniffer},          {kReadFragments.name, kStore},
     {kFindPendingCall.name, kApi},      {kAppendDeletionLog.name, kIndex | kApi},
     {kCheckSegments.name, kApi},        {kGetClusterMetrics.name, kApi},
@@ -109,6 +111,7 @@ bool is_content_permitted(std::string_view method, const Message& request, RoleM
     const std::string name = parse_message<pb::WriteFragmentsRequest>(request.body).sender();
     return name.empty() || name == sender;
   }
+  if (method == kStoreQuestions.name) return parse_message<pb::QuestionBatch>(request.body).sender() == sender;
   if (method == kGetLogTail.name) return parse_message<pb::LogTailRequest>(request.body).node() == sender;
   // An index node forwards the bundled requests that it has authorized.
   if (method == kDeliverPeerUpdates.name && !(roles & kIndex))

@@ -1,6 +1,7 @@
 #include "node/node_roles.h"
 
 #include "api/cluster_metrics.h"
+#include "directory/directory_service.h"
 #include "index/rpc_methods.h"
 #include "index/segment_check.h"
 #include "index/write_marks.h"
@@ -50,6 +51,7 @@ Task<> NodeRoles::wait_for_confirmed_time() {
 Task<> NodeRoles::start_index_role(KeyValueStore& index_store, Timestamp* resident_mark) {
   co_await wait_for_confirmed_time();
   start_role(make_index_role(context_, index_store, resident_mark));
+  serve_directory(context_, *index_client_);
   register_rpc(context_.network, kCheckSegments, [this](pb::CheckSegmentsRequest request) {
     return check_local_segments(context_, std::move(request));
   });

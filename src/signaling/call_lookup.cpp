@@ -7,6 +7,7 @@
 #include "signaling/channel_handler.h"
 #include "signaling/leg_records.h"
 #include "signaling/previous_calls.h"
+#include "signaling/questions.h"
 #include "signaling/unanswered_queries.h"
 
 namespace callcap::signaling {
@@ -26,6 +27,9 @@ TimeRange get_packet_range(Timestamp start) {
   return {start - StreamFlow::kSegmentTimeout - kSecond, start + kStepDuration};
 }
 
+// Until the second query, the directory may name an earlier call with the Call-ID, and not yet the right one.
+Duration get_first_query_delay(const TrackerState& state) { return kQueryDelays[uses_directory(state) ? 1 : 0]; }
+
 pb::SignalingItem::Query make_query(const LookupKeys& keys, Timestamp start) {
   pb::SignalingItem::Query query;
   query.set_first_key(keys.first);
@@ -37,7 +41,7 @@ pb::SignalingItem::Query make_query(const LookupKeys& keys, Timestamp start) {
 }  // namespace
 
 MessageOwner CallLookup::add_message(const LookupKeys& keys, bool is_complete, bool is_media) {
-  Lookup* lookup = open_lookup(keys);
+  Lookup* lookup = open_lookup(keys, is_media);
   if (!lookup) return {};
   lookup->is_complete &= is_complete;
   return {.kind = MessageOwner::Kind::kCall,
@@ -47,24 +51,24 @@ MessageOwner CallLookup::add_message(const LookupKeys& keys, bool is_complete, b
 }
 
 void CallLookup::add_packet(const MessageOwner& owner, CapturedPacket packet, bool is_reframed) {
-  Lookup* lookup = open_lookup(owner.lookup_keys);
+  Lookup* lookup = open_lookup(owner.lookup_keys, owner.is_media);
   if (!lookup) return;
   held_size_ += get_held_size(packet);
   lookup->packets.push_back({std::move(packet), is_reframed, owner.is_media});
 }
 
-CallLookup::Lookup* CallLookup::open_lookup(const LookupKeys& keys) {
+CallLookup::Lookup* CallLookup::open_lookup(const LookupKeys& keys, bool has_channel_keys) {
   const Timestamp start = state_.now - state_.now % kStepDuration;
   if (lookups_.empty()) next_step_time_ = start + kStepDuration;
   while (held_size_ >= kMaxHeldSize || lookups_.size() >= kMaxLookupCount) {
     // An older lookup has had the replies to its first query.
-    if (lookups_.begin()->first.start + kStepDuration + kReplyTimeout >= next_step_time_) {
+    if (lookups_.begin()->first.start + get_first_query_delay(state_) + kReplyTimeout >= next_step_time_) {
       state_.add_loss({get_packet_range(start).start, state_.now + 1});
       return nullptr;
     }
     remove_oldest_lookup();
   }
-  return &lookups_[{start, keys}];
+  return &lookups_.try_emplace({start, keys}, Lookup{.has_channel_keys = has_channel_keys}).first->second;
 }
 
 void CallLookup::remove_oldest_lookup() {
@@ -155,13 +159,26 @@ void CallLookup::run_step(Timestamp time, pb::SignalingItem& item) {
     }
   };
   for (const Duration delay : kQueryDelays) {
-    visit_lookups(time - delay, [&](const LookupId& id, const Lookup& /*lookup*/) {
-      *item.add_queries() = make_query(id.keys, id.start);
+    visit_lookups(time - delay, [&](const LookupId& id, const Lookup& lookup) { send_query(id, lookup, delay, item); });
+    visit_lookups(time - delay - kReplyTimeout, [&](const LookupId& id, Lookup& lookup) {
+      if (lookup.has_channel_keys || delay >= get_first_query_delay(state_)) resolve_lookup(id, lookup);
     });
-    visit_lookups(time - delay - kReplyTimeout, std::bind_front(&CallLookup::resolve_lookup, this));
   }
   while (!lookups_.empty() && lookups_.begin()->first.start + kQueryDelays.back() + kReplyTimeout <= time)
     remove_oldest_lookup();
+}
+
+void CallLookup::send_query(const LookupId& id, const Lookup& lookup, Duration delay, pb::SignalingItem& item) {
+  const std::vector<NodeId> nodes = channels_.list_announcing_nodes(id.keys);
+  if (!uses_directory(state_) || (lookup.has_channel_keys && nodes.empty())) {
+    *item.add_queries() = make_query(id.keys, id.start);
+    return;
+  }
+  pb::SignalingItem question;
+  *question.add_queries() = make_query(id.keys, id.start);
+  for (const NodeId node : nodes) send_peer_item(state_, node, question);
+  if (!lookup.has_channel_keys && delay >= get_first_query_delay(state_))
+    send_question(state_, std::move(question), {id.keys.first}, id.start + kStepDuration, delay == kQueryDelays.back());
 }
 
 void CallLookup::resolve_lookup(const LookupId& id, Lookup& lookup) {

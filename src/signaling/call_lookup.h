@@ -11,8 +11,8 @@ namespace callcap::signaling {
 class ChannelHandler;
 
 // Finds the call of a message that names it by a Call-ID or channel which this node's SIP does not have. It
-// holds the packets, asks all other nodes, and assigns the packets if the replies name exactly one call. It
-// repeats the query for kAssumedHepDelay, because the SIP can be in a backlog or a late HEP copy.
+// holds the packets, asks the nodes that can have the call, and assigns them if the replies name exactly one.
+// It repeats the query for kAssumedHepDelay, because the SIP can be in a backlog or a late HEP copy.
 class CallLookup {
  public:
   // The arguments must outlive the object.
@@ -49,20 +49,23 @@ class CallLookup {
   struct Lookup {
     bool is_resolved = false;
     bool is_complete = true;
+    bool has_channel_keys = false;  // Otherwise the first key is the hash of a Call-ID.
     std::vector<HeldPacket> packets;
     std::vector<LegId> legs;
 
-    void serialize(auto& archive) { archive(is_resolved, is_complete, packets, legs); }
+    void serialize(auto& archive) { archive(is_resolved, is_complete, has_channel_keys, packets, legs); }
   };
 
   // Returns null, and reports a loss, beyond a limit.
-  Lookup* open_lookup(const LookupKeys& keys);
+  Lookup* open_lookup(const LookupKeys& keys, bool has_channel_keys);
   void remove_oldest_lookup();
   std::vector<HeldPacket> take_packets(Lookup& lookup);
   // Returns the legs with SIP on this node that have one of `keys`.
   std::vector<Leg*> find_legs(const LookupKeys& keys);
   void answer_query(NodeId sender, const LookupId& id);
+  // Adds the queries for all nodes to `item`.
   void run_step(Timestamp time, pb::SignalingItem& item);
+  void send_query(const LookupId& id, const Lookup& lookup, Duration delay, pb::SignalingItem& item);
   // Does nothing if no leg is known yet.
   void resolve_lookup(const LookupId& id, Lookup& lookup);
   void report_discarded_packets(const Leg& leg, Timestamp start);

@@ -65,14 +65,26 @@ void ChannelHandler::announce_channels(Leg& leg, std::span<const uint64_t> keys)
   }
 }
 
-void ChannelHandler::add_remote_channels(const pb::SignalingItem& item) {
+void ChannelHandler::add_remote_channels(NodeId sender, const pb::SignalingItem& item) {
   const Announcement announcement = {from_proto(item.leg()), item.time()};
-  for (const uint64_t key : item.channel_keys())
+  for (const uint64_t key : item.channel_keys()) {
     remote_channels_.refresh_value(key, state_.now) = announcement;
+    std::vector<NodeId>& nodes = announcing_nodes_.refresh_value(key, state_.now);
+    if (std::ranges::count(nodes, sender) == 0) nodes.push_back(sender);
+  }
+  announcing_nodes_.expire_values(state_.now);
   remote_channels_.expire_values(state_.now);
   // Later, the lookup of a message may have ended without a gap.
   if (state_.now < item.time() + kAssumedHepDelay && item.time() >= state_.options.state_start)
     set_receipt(state_.add_record(announcement.leg, item.time()), kChannelBindingKey);
+}
+
+std::vector<NodeId> ChannelHandler::list_announcing_nodes(const LookupKeys& keys) const {
+  std::set<NodeId> nodes;
+  for (const uint64_t key : {keys.first, keys.second}) {
+    if (const std::vector<NodeId>* senders = announcing_nodes_.find_value(key)) nodes.insert(senders->begin(), senders->end());
+  }
+  return {nodes.begin(), nodes.end()};
 }
 
 void ChannelHandler::report_lost_messages(const LookupKeys& keys, const TimeRange& range) {

@@ -15,7 +15,9 @@ class ChannelHandler {
   // `body` is that of a SIP message of `leg_id`.
   void add_channels(const LegId& leg_id, std::string_view body);
   // `item` has `channel_keys`.
-  void add_remote_channels(const pb::SignalingItem& item);
+  void add_remote_channels(NodeId sender, const pb::SignalingItem& item);
+  // Returns the other nodes that have announced one of `keys`.
+  std::vector<NodeId> list_announcing_nodes(const LookupKeys& keys) const;
   // Gives a gap to the leg that another node has announced for `keys`, if any.
   void report_lost_messages(const LookupKeys& keys, const TimeRange& range);
   // Passes `message` to `lookup` if no leg of this node has its channel.
@@ -23,7 +25,7 @@ class ChannelHandler {
   // Returns the legs with the first of `keys` that any leg has. Legs in progress take precedence.
   std::vector<Leg*> find_legs(const LookupKeys& keys);
 
-  void serialize(auto& archive) { archive(channels_, remote_channels_); }
+  void serialize(auto& archive) { archive(channels_, remote_channels_, announcing_nodes_); }
 
  private:
   static constexpr size_t kMaxChannelCount = 200'000;
@@ -42,6 +44,7 @@ class ChannelHandler {
   TrackerState& state_;
   ExpiringMap<std::vector<Announcement>> channels_{kDay, kMaxChannelCount};
   ExpiringMap<Announcement> remote_channels_{kDay, kMaxChannelCount};
+  ExpiringMap<std::vector<NodeId>> announcing_nodes_{kDay, kMaxChannelCount};
 };
 
 }  // namespace callcap::signaling

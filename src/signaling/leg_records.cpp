@@ -10,6 +10,7 @@
 #include "signaling/encrypted_dialog.h"
 #include "signaling/leg_history.h"
 #include "signaling/missing_copies.h"
+#include "signaling/questions.h"
 
 namespace callcap::signaling {
 namespace {
@@ -287,7 +288,12 @@ void publish_leg(TrackerState& state, Leg& leg) {
     // The first node of a leg knows its numbers, and the refusing node depends on no other.
     // A node that links legs passes a refusal between them, and the first node may never get it.
     const bool is_linked = !leg.parents.empty() || !leg.children.empty();
-    if (leg.is_entry || leg.refusing_node == kThisNode || is_linked)
+    // The directory must name the last node too, to which a returned leg can lead.
+    const auto leaves_cluster = [&](const Attempt& attempt) {
+      return !state.topology->find_owner(attempt.destination.address, attempt.start);
+    };
+    if (leg.is_entry || leg.refusing_node == kThisNode || is_linked ||
+        (uses_directory(state) && std::ranges::any_of(leg.attempts, leaves_cluster)))
       publish_refusal(state, leg, std::max(time, leg.call_start));
     return;
   }

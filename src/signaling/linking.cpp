@@ -12,6 +12,7 @@
 #include "signaling/outside_b2bua.h"
 #include "signaling/parent_search.h"
 #include "signaling/previous_calls.h"
+#include "signaling/questions.h"
 #include "signaling/removed_parents.h"
 
 namespace callcap::signaling {
@@ -155,7 +156,8 @@ void announce_replacing_leg(TrackerState& state, const Leg& leg, std::string_vie
   item.set_allocated_replacing_leg(item.release_leg());
   item.set_replaced_dialog(std::string(dialog.substr(0, 2 * kMaxCallIdSize)));
   item.set_replacement_time(send_time);
-  broadcast_peer_item(state, std::move(item));
+  const uint64_t call_id_hash = hash_call_id(remove_sip_parameters(dialog), state.options.hash_key);
+  send_question(state, std::move(item), {call_id_hash}, state.now);
 }
 
 bool has_credentials(const SipMessage& message) {

@@ -8,6 +8,7 @@
 #include "signaling/leg_records.h"
 #include "signaling/linking.h"
 #include "signaling/parent_search.h"
+#include "signaling/questions.h"
 #include "signaling/removed_parents.h"
 
 namespace callcap::signaling {
@@ -110,8 +111,8 @@ void link_returned_leg(TrackerState& state, Leg& leg, const SipEvent& event, con
   if (leg.ancestry.depth > 0) return;
   pb::SignalingItem item = make_peer_item(state, leg);
   item.clear_leg();
-  *item.mutable_returned_invite() = std::move(invite);
-  broadcast_peer_item(state, std::move(item));
+  *item.mutable_returned_invite() = invite;
+  send_question(state, std::move(item), invite.call_id_hashes(), state.now);
 }
 
 void keep_for_returned_legs(TrackerState& state, Leg& leg) {

@@ -1,11 +1,12 @@
 #pragma once
 
+#include "base/partition_limit.h"
 #include "protocol/expiring_map.h"
 #include "signaling/leg.h"
 
 namespace callcap::signaling {
 
-// The legs that a node has removed in the last hour, for which a partition can still deliver a CallLookup's
+// The legs that a node has removed in the last hours, for which a partition can still deliver a CallLookup's
 // query or a question about a parent.
 class RemovedLegs {
  public:
@@ -35,7 +36,7 @@ class RemovedLegs {
  private:
   static constexpr size_t kMaxCountWithoutQueries = 4096;
 
-  ExpiringMap<Entry> entries_{kHour, 200'000};
+  ExpiringMap<Entry> entries_{kMaxPartitionDuration, 200'000};
   bool has_had_query_ = false;
 };
 

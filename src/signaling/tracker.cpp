@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/directory_name.h"
 #include "protocol/channel_message.h"
 #include "records/conversions.h"
 #include "signaling/address_moves.h"
@@ -23,6 +24,7 @@
 #include "signaling/outside_b2bua.h"
 #include "signaling/packet_history.h"
 #include "signaling/previous_calls.h"
+#include "signaling/questions.h"
 #include "signaling/refer_subscription.h"
 #include "signaling/relay_handler.h"
 #include "signaling/remote_invites.h"
@@ -70,7 +72,7 @@ class Tracker::Implementation : public SignalingSink {
       return state_.unreadable.add_hep_copy(state_.get_node_id(sender), state_.now,
                                             item.is_invite_of_receiver());
     if (item.has_copied_leg()) return remote_invites_.add_peer_item(item);
-    if (!item.channel_keys().empty()) return channels_.add_remote_channels(item);
+    if (!item.channel_keys().empty()) return channels_.add_remote_channels(state_.get_node_id(sender), item);
     if (!item.relayed_addresses().empty()) return turn_.add_peer_item(state_.get_node_id(sender), item);
     evict_shed_legs(state_);
     if (item.has_returned_invite() || item.has_replacing_leg())
@@ -378,6 +380,12 @@ bool Tracker::add_undecoded_packet(const std::optional<HostPair>& hosts, Timesta
 }
 
 void Tracker::add_peer_item(const std::string& sender, std::string_view item) {
+  if (sender == kDirectoryName) {
+    pb::RoutedQuestion route;
+    if (!route.ParseFromArray(item.data(), static_cast<int>(item.size())) || route.sender() == sender) return;
+    if (route.sender().empty()) return forward_question(implementation_->get_state(), route);
+    return add_peer_item(route.sender(), route.question().item());
+  }
   pb::SignalingItem parsed;
   if (!parsed.ParseFromArray(item.data(), static_cast<int>(item.size()))) return;
   const bool has_valid_times = TimeRange{0, kMaxTimestamp}.contains(parsed.time()) &&

@@ -1,4 +1,5 @@
-callcap_add_module(sniffer DEPENDS callcap_cluster callcap_correlate callcap_index callcap_tls PkgConfig::zstd
+callcap_add_module(sniffer DEPENDS callcap_cluster callcap_correlate callcap_directory callcap_index callcap_tls
+  PkgConfig::zstd
   TEST_DEPENDS callcap_simulator)
 # With aliases, Clang 19 does not emit a constructor that only multiversioned functions call.
 set_source_files_properties(log_compression.cpp PROPERTIES COMPILE_OPTIONS "-Xclang;-mno-constructor-aliases")

@@ -36,6 +36,11 @@ SharedBytes encode_checkpoint(const LogBatch& checkpoint) {
   return encode_batch(checkpoint.metadata, {&checkpoint.payload, 1});
 }
 
+Timestamp get_unread_question_time(const RecoveredLog& log) {
+  const Timestamp time = log.engine.get_metadata().questions_read_until();
+  return time != 0 ? time : log.published.time;
+}
+
 }  // namespace
 
 CaptureLoop::CaptureLoop(NodeContext& context, const SnifferOptions& options, PacketSource& source,
@@ -47,6 +52,7 @@ CaptureLoop::CaptureLoop(NodeContext& context, const SnifferOptions& options, Pa
       inbox_(inbox),
       crash_guard_(crash_guard),
       outbox_(context),
+      directory_(context, inbox, outbox_, get_unread_question_time(log)),
       log_(context.loop, context.disk, log.engine.get_incarnation(), log.file_sizes,
            MemoryLimits(options.memory_budget).log_backlog),
       mirror_(context, log_),
@@ -111,6 +117,7 @@ Task<> CaptureLoop::run_capture() {
         hep.unlisted_hep_packet_count - statistics_.input.unlisted_hep_packet_count);
     statistics_ = result.statistics;
     context_.clock.set_has_calls(result.may_have_calls);
+    if (result.may_have_calls) last_leg_time_ = context_.clock.get_time();
     dropped_packet_count_ += result.dropped_packet_count;
     recent_drops_.add_events(loop.get_monotonic_time(), result.dropped_packet_count);
     recent_detachments_.add_events(loop.get_monotonic_time(), result.was_hook_inactive);
@@ -211,6 +218,8 @@ pb::BatchMetadata CaptureLoop::save_progress() {
   pb::BatchMetadata metadata;
   *metadata.mutable_published() = to_proto(published_);
   metadata.set_receipt_horizon(publisher_.get_receipt_horizon());
+  directory_.get_router().report_progress(published_.time, last_leg_time_);
+  metadata.set_questions_read_until(directory_.get_router().get_read_until());
   outbox_.save_cursors(metadata);
   return metadata;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/alerts.h"
+#include "sniffer/directory_channel.h"
 #include "sniffer/live_capture.h"
 #include "sniffer/log_publisher.h"
 #include "sniffer/log_recovery.h"
@@ -73,6 +74,7 @@ class CaptureLoop {
   CrashGuard& crash_guard_;  // Used by the capture job only. Its activity ends with the first written batch.
   PeerUpdateGuard update_guard_{context_.disk};  // Used by the capture job only.
   PeerOutbox outbox_;
+  DirectoryChannel directory_;
   LocalLog log_;
   MirrorSender mirror_;
   LogPublisher publisher_;
@@ -86,6 +88,7 @@ class CaptureLoop {
   size_t unlogged_update_count_ = 0;  // Peer updates in committed batches without a durable copy.
   bool has_written_batch_ = false;
   LogProgress published_;
+  Timestamp last_leg_time_ = context_.clock.get_time();  // Unknown for the time before this process.
   std::optional<Admission> admission_;
   LoadSample load_;
   DiskSpace disk_space_;

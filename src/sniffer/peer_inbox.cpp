@@ -21,6 +21,15 @@ void PeerInbox::start_serving(Network& network) {
                [this](pb::PeerDeliveryRequest request) { return receive_updates(std::move(request)); });
 }
 
+void PeerInbox::add_local_update(pb::PeerUpdate update) {
+  updates_.push_back(std::move(update));
+  ++received_count_;
+}
+
+Task<> PeerInbox::wait_for_commit() {
+  co_await commit_.wait_until([this, required_count = received_count_] { return committed_count_ >= required_count; });
+}
+
 void PeerInbox::commit_updates(size_t update_count) {
   committed_count_ += update_count;
   commit_.notify_all();

@@ -15,6 +15,10 @@ class PeerInbox {
   void start_serving(Network& network);
 
   std::vector<pb::PeerUpdate> take_updates() { return std::exchange(updates_, {}); }
+  // Adds an update that this process has made.
+  void add_local_update(pb::PeerUpdate update);
+  // Returns once all updates that were added or received before the call are committed.
+  Task<> wait_for_commit();
   // Acknowledges the next `update_count` of the taken updates.
   void commit_updates(size_t update_count);
 

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
+#include "base/directory_name.h"
 #include "base/range_set.h"
 #include "records/conversions.h"
 #include "sniffer/rpc_methods.h"
@@ -87,13 +88,21 @@ void PeerOutbox::send_updates(std::vector<pb::QueuedPeerUpdate> updates) {
     channel.size += size;
     backlog_size_ += size;
     channel.updates.push_back(std::move(update));
-    changed_channels.push_back(&channel);
+    if (destination == kDirectoryName) {
+      directory_handler_(channel.first_number + channel.updates.size() - 1, channel.updates.back());
+    } else {
+      changed_channels.push_back(&channel);
+    }
   }
   while (backlog_size_ > kMaxPeerBacklogSize) {
     drop_first_update(
         std::ranges::max_element(channels_, {}, [](const auto& entry) { return entry.second.size; })->second);
   }
   for (Channel* channel : changed_channels) send_unsent(*channel);
+}
+
+void PeerOutbox::acknowledge_directory_updates(uint64_t last_number) {
+  for (Channel& channel = channels_.at(kDirectoryName); channel.first_number <= last_number;) remove_first_update(channel);
 }
 
 void PeerOutbox::send_unsent(Channel& channel) {

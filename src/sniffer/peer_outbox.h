@@ -29,6 +29,11 @@ class PeerOutbox {
   // Sends one request to each destination of `updates`.
   void send_updates(std::vector<pb::QueuedPeerUpdate> updates);
 
+  // The updates for kDirectoryName go to `handler`, with consecutive numbers, and stay until they are acknowledged.
+  using DirectoryHandler = std::function<void(uint64_t, const pb::QueuedPeerUpdate&)>;
+  void set_directory_handler(DirectoryHandler handler) { directory_handler_ = std::move(handler); }
+  void acknowledge_directory_updates(uint64_t last_number);
+
   // These record the unacknowledged updates in the capture log.
   void save_cursors(pb::BatchMetadata& metadata) const;
   void save_updates(pb::LogCheckpoint& checkpoint) const;
@@ -60,6 +65,7 @@ class PeerOutbox {
 
   NodeContext& context_;
   const uint64_t session_id_;
+  DirectoryHandler directory_handler_;
   SiteMonitor sites_{context_};
   std::map<std::string, Channel> channels_;
   std::map<std::string_view, const Channel*>

@@ -10,9 +10,24 @@
 #include "split/input_coverage.h"
 #include "split/node_decryptor.h"
 #include "split/node_reader.h"
+#include "base/directory_name.h"
+#include "proto/questions.pb.h"
 
 namespace callcap {
 namespace {
+
+// Capture files have no index that could name the nodes for the questions in `update`.
+pb::PeerUpdate route_to_all_nodes(const pb::PeerUpdate& update) {
+  pb::PeerUpdate routes;
+  routes.set_sender(kDirectoryName);
+  for (const std::string& question : update.signaling()) {
+    pb::RoutedQuestion route;
+    route.mutable_question()->ParseFromString(question);
+    route.set_is_for_all_nodes(true);
+    routes.add_signaling(route.SerializeAsString());
+  }
+  return routes;
+}
 
 // The engines exchange updates at this interval, as live sniffers do.
 constexpr Duration kStepDuration = 100 * kMillisecond;
@@ -141,6 +156,7 @@ class Splitter {
     EngineOutput output = node.engine->take_output();
     node.complete_until = output.complete_until;
     for (const auto& [destination, update] : output.peer_updates) {
+      if (destination == kDirectoryName) node.engine->add_peer_update(route_to_all_nodes(update));
       const auto peer = nodes_.find(destination);
       if (peer != nodes_.end() && !peer->second.is_finished) peer->second.engine->add_peer_update(update);
     }

@@ -2,6 +2,7 @@
 
 #include "proto/common.pb.h"
 #include "proto/store.pb.h"
+#include "runtime/indexed_result.h"
 #include "runtime/network.h"
 
 namespace callcap {
@@ -28,17 +29,5 @@ inline constexpr RpcMethod<pb::CheckChunksRequest, pb::CheckChunksResponse> kChe
 inline constexpr RpcMethod<pb::Empty, pb::DiskSpaceResponse> kGetDiskSpace{"store.get_disk_space",
                                                                            RpcDelivery::kDeferred};
 inline constexpr RpcMethod<pb::RebuildChunkRequest, pb::Empty> kRebuildChunk{"repair.rebuild_chunk"};
-
-template <typename T>
-struct IndexedResult {
-  size_t index = 0;
-  T result;
-};
-
-// Labels the result of `task`, for a TaskGroup with one task per chunk.
-template <typename T>
-Task<IndexedResult<T>> attach_index(size_t index, Task<T> task) {
-  co_return IndexedResult<T>{index, co_await task};
-}
 
 }  // namespace callcap

@@ -1,9 +1,11 @@
 """Runs `callcap split` on an INVITE with Replaces that passes another node than the dialog that it names."""
 
+import json
 from pathlib import Path
 
 import pytest
 from labelled_capture import CALLEE, RELAY, SERVER, Dialog, LabelledCapture
+from test_split_cases import assert_dumps_match_labels
 
 
 def send_transfer(capture: LabelledCapture, call: str, host: str, start: float, tags: tuple[str, str],
@@ -33,3 +35,16 @@ def test_leg_that_names_no_dialog_in_progress_is_separate(start: float, to_tag: 
     capture = LabelledCapture()
     send_transfer(capture, "b", SERVER, start, ("caller-tag", to_tag))
     capture.assert_dumps(tmp_path)
+
+
+def test_replacing_leg_joins_the_call_in_a_topology_that_would_use_the_directory(tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    send_transfer(capture, "a", SERVER, 3, ("caller-tag", "callee-tag"))
+    capture.write_case(tmp_path, allow_gaps=False)
+    path = tmp_path / "input/topology.json"
+    topology = json.loads(path.read_text())
+    for number in range(10):
+        interface = {"name": "eth0", "addresses": [f"198.19.77.{number + 1}"]}
+        topology["nodes"].append({"name": f"idle{number}", "interfaces": [interface]})
+    path.write_text(json.dumps(topology))
+    assert_dumps_match_labels(tmp_path, tmp_path / "calls")

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "base/directory_name.h"
+#include "proto/questions.pb.h"
 #include "records/conversions.h"
 #include "records/links.h"
 
@@ -80,6 +82,24 @@ void TrackerFixture::advance_time(Duration duration) {
   collect_outputs();
 }
 
+void TrackerFixture::enlarge_cluster() {
+  for (size_t index = 0; index < kMinDirectorySnifferCount; ++index) topology_->set_site(fmt::format("idle{}", index), "");
+}
+
+void TrackerFixture::route_question(Tracker& sender, const std::string& question) {
+  pb::RoutedQuestion route;
+  ASSERT_TRUE(route.mutable_question()->ParseFromString(question));
+  const auto& hashes = route.question().call_id_hashes();
+  const auto is_named_leg = [&](const pb::Record& record) {
+    return (record.has_leg_state() || record.has_shed()) &&
+           std::count(hashes.begin(), hashes.end(), record.leg().call_id_hash()) != 0;
+  };
+  for (const auto& [name, node] : nodes) {
+    if (std::ranges::any_of(node.records, is_named_leg)) route.add_destinations(name);
+  }
+  sender.add_peer_item(kDirectoryName, route.SerializeAsString());
+}
+
 void TrackerFixture::collect_outputs() {
   for (bool has_items = true; std::exchange(has_items, false);) {
     for (auto& [name, node] : nodes) {
@@ -91,7 +111,11 @@ void TrackerFixture::collect_outputs() {
       for (const Binding& binding : output.bindings) node.bindings[binding.id] = binding;
       while (!delays_peer_items && node.delivered_item_count < node.sent_items.size()) {
         const PeerItem& item = node.sent_items[node.delivered_item_count++];
-        nodes.at(item.destination).tracker->add_peer_item(name, item.item);
+        if (item.destination == kDirectoryName) {
+          route_question(*node.tracker, item.item);
+        } else {
+          nodes.at(item.destination).tracker->add_peer_item(name, item.item);
+        }
         has_items = true;
       }
     }

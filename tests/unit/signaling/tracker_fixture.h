@@ -80,6 +80,9 @@ class TrackerFixture : public testing::Test {
     topology_->add_address(address, {node, address});
   }
 
+  // Adds so many sniffers that questions go through the directory. An item for one of them fails the test.
+  void enlarge_cluster();
+
   // The following return what a node has output, after the delay of its records.
   std::vector<pb::Record> get_records(const std::string& node, pb::Record::FactCase fact);
   pb::LegRecord get_leg_state(const std::string& node, const TestDialog& dialog);
@@ -100,6 +103,8 @@ class TrackerFixture : public testing::Test {
  private:
   std::unique_ptr<Tracker> make_tracker(const std::string& name) const;
   void collect_outputs();
+  // Routes a question to the nodes that have published one of its legs.
+  void route_question(Tracker& sender, const std::string& question);
 
   std::shared_ptr<Topology> topology_ = std::make_shared<Topology>();
 };

@@ -1,0 +1,1 @@
+callcap_add_module(directory DEPENDS callcap_cluster callcap_index TEST_DEPENDS callcap_simulator)
