@@ -9,7 +9,7 @@ namespace callcap {
 // Call it before EtcdMembership::load_state. `membership` must be valid while the loop runs.
 void accept_state_offers(Network& network, EtcdMembership& membership);
 
-// While etcd is unreachable, sends the cluster state to the registered nodes that lack it. Never returns.
+// While etcd is unreachable, offers the cluster state to a few registered nodes each second. Never returns.
 Task<> send_state_offers(NodeContext& context, const EtcdMembership& membership);
 
 }  // namespace callcap
