@@ -46,7 +46,7 @@ constexpr std::pair<std::string_view, RoleMask> kRequiredRoles[] = {
     {kSearchCalls.name, kApi},          {kListDigests.name, kIndex},
     {kExchangeState.name, kIndex},      {kKeepBlock.name, kIndex},
     {kFindNodes.name, kSniffer}, {kStoreQuestions.name, kSniffer}, {kReadQuestions.name, kSniffer},
-    {kGetPlan.name, kSniffer},          {kReadFragments.name, kStore},
+    {kGetPlan.name, kSniffer | kIndex},          {kReadFragments.name, kStore},
     {kFindPendingCall.name, kApi},      {kAppendDeletionLog.name, kIndex | kApi},
     {kCheckSegments.name, kApi},        {kGetClusterMetrics.name, kApi},
 };

@@ -10,6 +10,11 @@ constexpr Duration kQueryRoundTrip = 300 * kMillisecond;
 // Longer than any wait for the response, so that a late peer is not suspected.
 constexpr Duration kQueryTimeout = 5 * kSecond;
 
+// In a fleet, nearly every call of a node has another peer. With more peers than this, a node reuses their
+// answers for up to kMaxReusedSliceCount slices, and bundles its queries for encoders.
+constexpr size_t kMaxDirectPeerCount = 8;
+constexpr int64_t kMaxReusedSliceCount = 12;
+
 // A node with this many, such as a relay with 1,250 calls, leaves the encoding to others.
 constexpr size_t kBusyTrackCount = 5000;
 
@@ -114,7 +119,8 @@ Task<> EncoderPlanner::complete_plan(std::shared_ptr<Plan> plan) {
   for (const auto& [key, call] : plan->calls) {
     for (const std::string& peer : call.peers) keys[peer].push_back(key);
   }
-  choose_parents(*plan, keys, co_await query_peers(plan->slice, keys, /*needs_encoders=*/false));
+  co_await collect_ranks(*plan, keys);
+  choose_parents(*plan, keys);
   plan->advance_stage(Plan::Stage::kParentsChosen);
 
   keys.clear();
@@ -137,7 +143,38 @@ Task<> EncoderPlanner::complete_plan(std::shared_ptr<Plan> plan) {
   plan->advance_stage(Plan::Stage::kComplete);
 }
 
-void EncoderPlanner::choose_parents(Plan& plan, const KeysByPeer& keys, const Responses& responses) const {
+Task<> EncoderPlanner::collect_ranks(Plan& plan, KeysByPeer keys) {
+  if (keys.size() > kMaxDirectPeerCount) {
+    std::erase_if(keys, [&](const auto& entry) {
+      const PeerRanks* ranks = find_unchanged_ranks(plan, entry.first, entry.second);
+      if (ranks) plan.peer_ranks[entry.first] = *ranks;
+      return ranks != nullptr;
+    });
+  }
+  for (const auto& [peer, response] : co_await query_peers(plan.slice, keys, /*needs_encoders=*/false)) {
+    PeerRanks& ranks = plan.peer_ranks[peer] = {plan.slice, response.can_encode()};
+    for (int index = 0; index < response.ranks_size(); ++index) ranks.ranks[keys[peer][index]] = response.ranks(index);
+  }
+}
+
+// A change of a call's streams on one node nearly always changes the rank of the next node too.
+const EncoderPlanner::PeerRanks* EncoderPlanner::find_unchanged_ranks(const Plan& plan, const std::string& peer,
+                                                                      std::span<const uint64_t> keys) const {
+  const auto entry = plans_.find(plan.slice - 1);
+  if (entry == plans_.end() || context_.peers.is_suspected(peer)) return nullptr;
+  const Plan& previous = *entry->second;
+  const auto answer = previous.peer_ranks.find(peer);
+  if (answer == previous.peer_ranks.end() || plan.slice - answer->second.slice > kMaxReusedSliceCount) return nullptr;
+  const auto is_unchanged = [&](uint64_t key) {
+    const auto rank = answer->second.ranks.find(key);
+    const auto call = previous.calls.find(key);
+    return rank != answer->second.ranks.end() && rank->second != 0 && call != previous.calls.end() &&
+           previous.get_rank(call->second) == plan.get_rank(plan.calls.at(key));
+  };
+  return std::ranges::all_of(keys, is_unchanged) ? &answer->second : nullptr;
+}
+
+void EncoderPlanner::choose_parents(Plan& plan, const KeysByPeer& keys) const {
   // The hash divides the calls evenly between nodes of equal rank.
   absl::flat_hash_map<uint64_t, std::pair<uint32_t, uint64_t>> best_scores;
   for (auto& [key, call] : plan.calls) {
@@ -145,12 +182,11 @@ void EncoderPlanner::choose_parents(Plan& plan, const KeysByPeer& keys, const Re
     if (call.rtp_track_count > 0 && plan.can_encode) call.encoder = context_.name;
   }
   for (const auto& [peer, peer_keys] : keys) {
-    const auto response = responses.find(peer);
-    const bool has_answered = response != responses.end();
-    const bool can_encode = has_answered && response->second.can_encode();
-    for (size_t index = 0; index < peer_keys.size(); ++index) {
-      const uint64_t key = peer_keys[index];
-      const uint32_t rank = has_answered ? response->second.ranks(index) : 0;
+    const auto answer = plan.peer_ranks.find(peer);
+    const bool has_answered = answer != plan.peer_ranks.end();
+    const bool can_encode = has_answered && answer->second.can_encode;
+    for (const uint64_t key : peer_keys) {
+      const uint32_t rank = has_answered ? answer->second.ranks.at(key) : 0;
       const std::pair score(rank != 0 ? rank : assume_rank(can_encode || !has_answered),
                             hash_text(peer, key));
       if (score < best_scores[key]) continue;
@@ -173,8 +209,10 @@ Task<EncoderPlanner::Responses> EncoderPlanner::query_peers(int64_t slice, const
     request.set_slice(slice);
     request.mutable_placement_keys()->Assign(peer_keys.begin(), peer_keys.end());
     request.set_needs_encoders(needs_encoders);
-    queries.add_task(
-        attach_index(peers.size(), context_.peers.call_rpc(peer, kGetPlan, request, kQueryTimeout)));
+    // A bundle is answered as a whole, so a query for ranks would wait for one that waits for it.
+    queries.add_task(attach_index(peers.size(), needs_encoders && keys.size() > kMaxDirectPeerCount
+                                                    ? context_.peers.call_bundled_rpc(peer, peer, kGetPlan, request, kQueryTimeout)
+                                                    : context_.peers.call_rpc(peer, kGetPlan, request, kQueryTimeout)));
     peers.push_back(peer);
   }
   const Duration remaining = get_slice_start(slice + 1) + kPlanDeadline - context_.clock.get_time();

@@ -40,6 +40,12 @@ class EncoderPlanner {
     uint32_t remote_rank = 0;           // Of the node from which `encoder` was learned.
     bool has_srtp_keys = false;
   };
+  // What one peer has answered to a query for its ranks.
+  struct PeerRanks {
+    int64_t slice = 0;  // Of the query.
+    bool can_encode = false;
+    absl::flat_hash_map<uint64_t, uint32_t> ranks;  // By placement key.
+  };
   struct Plan {
     enum class Stage { kCollecting, kRanked, kParentsChosen, kComplete };
 
@@ -51,6 +57,7 @@ class EncoderPlanner {
     bool can_encode = false;
     size_t rtp_track_count = 0;
     absl::flat_hash_map<uint64_t, Call> calls;  // By placement key.
+    std::map<std::string, PeerRanks> peer_ranks;
     Stage stage = Stage::kCollecting;
     Condition stage_changed;
   };
@@ -61,7 +68,11 @@ class EncoderPlanner {
   // Returns the node at the other end of each route, or an empty name.
   std::vector<std::string> find_peers(std::span<const RtpRoute> routes, int64_t slice) const;
   Task<> complete_plan(std::shared_ptr<Plan> plan);
-  void choose_parents(Plan& plan, const KeysByPeer& keys, const Responses& responses) const;
+  // Fills Plan::peer_ranks, without the peers that do not answer in time.
+  Task<> collect_ranks(Plan& plan, KeysByPeer keys);
+  // Returns the answer of `peer` in the previous plan if it most likely holds for `keys` in `plan`, or null.
+  const PeerRanks* find_unchanged_ranks(const Plan& plan, const std::string& peer, std::span<const uint64_t> keys) const;
+  void choose_parents(Plan& plan, const KeysByPeer& keys) const;
   // Omits the peers that do not answer in time.
   Task<Responses> query_peers(int64_t slice, const KeysByPeer& keys, bool needs_encoders);
   Task<StatusOr<pb::PlanResponse>> answer_query(pb::PlanRequest request);
