@@ -1,11 +1,15 @@
 #include "cluster/request_bundler.h"
 
 #include "base/hash.h"
+#include "cluster/compression.h"
 #include "cluster/peers.h"
+#include "proto/bundle.pb.h"
 
 namespace callcap {
 namespace {
 
+// An index write is in its sender's bundle once for each replica, so that bundle compresses well.
+constexpr RpcMethod<pb::CompressedBundle, pb::ResponseBundle> kDeliverBundle{kDeliverBundleMethod, RpcDelivery::kDeferred};
 // A larger body costs more to copy through a hub than its own message does.
 constexpr size_t kMaxBodySize = size_t{16} << 10;
 // Of the queued and unanswered requests, each counted with kRequestOverhead. Others are sent directly.
@@ -21,7 +25,9 @@ constexpr Duration kBundleTimeout = 3 * kSecond;
 void RequestBundler::start_serving() {
   network_.register_handler(kDeliverBundle.name, [this](Message message) -> Task<StatusOr<Message>> {
     pb::RequestBundle bundle;
-    if (!bundle.ParseFromString(message.body)) co_return absl::InvalidArgumentError("malformed bundle");
+    pb::CompressedBundle compressed;
+    if (std::string content; !compressed.ParseFromString(message.body) || !decompress_frame(compressed.frame(), kMaxPendingSize + kMaxBodySize, content) || !bundle.ParseFromString(content))
+      co_return absl::InvalidArgumentError("malformed bundle");
     CO_ASSIGN_OR_RETURN(const auto responses, co_await serve_bundle(message.peer_name, std::move(bundle)));
     co_return Message{responses.SerializeAsString()};
   });
@@ -83,8 +89,10 @@ Task<> RequestBundler::send_bundle(std::string node, Bundle bundle) {
   const EventLoop::TimerId fallback_timer = loop_.start_timer(kFallbackDelay, [&bundle] {
     for (const Response& response : bundle.responses) response.set_value(std::nullopt);
   });
+  pb::CompressedBundle compressed;
+  compressed.set_frame(compress_frame(bundle.requests.SerializeAsString()));
   StatusOr<pb::ResponseBundle> result =
-      co_await peers_.call_rpc(std::move(node), kDeliverBundle, bundle.requests, kBundleTimeout);
+      co_await peers_.call_rpc(std::move(node), kDeliverBundle, compressed, kBundleTimeout);
   loop_.cancel_timer(fallback_timer);
   pending_size_ -= bundle.size;
   for (int index = 0; index < std::ssize(bundle.responses); ++index) {

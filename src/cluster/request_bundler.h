@@ -8,8 +8,7 @@ namespace callcap {
 
 class Peers;
 
-inline constexpr RpcMethod<pb::RequestBundle, pb::ResponseBundle> kDeliverBundle{"node.deliver_bundle",
-                                                                                 RpcDelivery::kDeferred};
+inline constexpr char kDeliverBundleMethod[] = "node.deliver_bundle";
 // In smaller clusters, a bundle would replace too few requests to pay for its second hop.
 inline constexpr int kMinBundlingNodeCount = 64;
 

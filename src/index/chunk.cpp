@@ -1,11 +1,10 @@
 #include "index/chunk.h"
 
-#include <zstd.h>
+#include "cluster/compression.h"
 
 namespace callcap {
 namespace {
 
-constexpr int kCompressionLevel = 1;
 constexpr uint64_t kMaxChunkSize = uint64_t{1} << 31;
 
 }  // namespace
@@ -38,27 +37,10 @@ pb::RowDigest get_chunk_digest(std::string_view chunk_key, std::string_view chun
   return digest;
 }
 
-std::string compress_chunk(std::string_view values) {
-  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
-                                                                                  ZSTD_freeCCtx);
-  std::string chunk(ZSTD_compressBound(values.size()), '\0');
-  const size_t size = ZSTD_compressCCtx(context.get(), chunk.data(), chunk.size(), values.data(),
-                                        values.size(), kCompressionLevel);
-  CALLCAP_CHECK(!ZSTD_isError(size));
-  chunk.resize(size);
-  return chunk;
-}
+std::string compress_chunk(std::string_view values) { return compress_frame(values); }
 
 Status decompress_chunk(std::string_view chunk, std::string& values) {
-  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
-                                                                                  ZSTD_freeDCtx);
-  if (const uint64_t size = ZSTD_getFrameContentSize(chunk.data(), chunk.size()); size <= kMaxChunkSize) {
-    const size_t offset = values.size();
-    values.resize(offset + size);
-    if (ZSTD_decompressDCtx(context.get(), values.data() + offset, size, chunk.data(), chunk.size()) == size)
-      return absl::OkStatus();
-  }
-  return absl::DataLossError("an index chunk is not a valid zstd frame");
+  return decompress_frame(chunk, kMaxChunkSize, values) ? absl::OkStatus() : absl::DataLossError("an index chunk is not a valid zstd frame");
 }
 
 }  // namespace callcap

@@ -65,7 +65,19 @@ TEST_F(RequestBundlerTest, SendsOneMessagePerSenderAndOnePerDestination) {
     ASSERT_TRUE(is_answered(response));
     EXPECT_EQ(std::pair(response.get_value()->help(), response.get_value()->name()), nodes);
   }
-  EXPECT_EQ(take_request_count(kDeliverBundle.name), 4U + kNodeCount - 1);
+  EXPECT_EQ(take_request_count(kDeliverBundleMethod), 4U + kNodeCount - 1);
+  EXPECT_EQ(take_request_count(kEcho.name), 0U);
+}
+
+TEST_F(RequestBundlerTest, BodyForThreeDestinationsReachesTheHubOnce) {
+  std::string text;
+  while (text.size() < 8000) text += static_cast<char>(cluster.generate_uniform(' ', '~'));
+  std::vector<Response> responses;
+  for (const char* destination : {"2", "3", "4"}) responses.push_back(send_echo("1", destination, text));
+  cluster.run_for(50 * kMillisecond);
+  EXPECT_LT(cluster.get_links().byte_counts[kDeliverBundleMethod], text.size());
+  cluster.run_for(kSecond);
+  for (const Response& response : responses) EXPECT_EQ(response.get_value().value().help(), text);
   EXPECT_EQ(take_request_count(kEcho.name), 0U);
 }
 
@@ -112,7 +124,7 @@ TEST_F(RequestBundlerTest, SendsNoBundleWithALargeRequest) {
   const Response response = send_echo("1", "2", std::string(size_t{1} << 20, 'x'));
   cluster.run_for(50 * kMillisecond);
   EXPECT_TRUE(is_answered(response));
-  EXPECT_EQ(take_request_count(kDeliverBundle.name), 0U);
+  EXPECT_EQ(take_request_count(kDeliverBundleMethod), 0U);
 }
 
 }  // namespace
