@@ -9,7 +9,8 @@ namespace callcap {
 namespace {
 
 // An index write is in its sender's bundle once for each replica, so that bundle compresses well.
-constexpr RpcMethod<pb::CompressedBundle, pb::ResponseBundle> kDeliverBundle{kDeliverBundleMethod, RpcDelivery::kDeferred};
+constexpr RpcMethod<pb::CompressedBundle, pb::ResponseBundle> kDeliverBundle{kDeliverBundleMethod,
+                                                                             RpcDelivery::kDeferred};
 // A larger body costs more to copy through a hub than its own message does.
 constexpr size_t kMaxBodySize = size_t{16} << 10;
 // Of the queued and unanswered requests, each counted with kRequestOverhead. Others are sent directly.
@@ -26,7 +27,9 @@ void RequestBundler::start_serving() {
   network_.register_handler(kDeliverBundle.name, [this](Message message) -> Task<StatusOr<Message>> {
     pb::RequestBundle bundle;
     pb::CompressedBundle compressed;
-    if (std::string content; !compressed.ParseFromString(message.body) || !decompress_frame(compressed.frame(), kMaxPendingSize + kMaxBodySize, content) || !bundle.ParseFromString(content))
+    if (std::string content; !compressed.ParseFromString(message.body) ||
+                             !decompress_frame(compressed.frame(), kMaxPendingSize + kMaxBodySize, content) ||
+                             !bundle.ParseFromString(content))
       co_return absl::InvalidArgumentError("malformed bundle");
     CO_ASSIGN_OR_RETURN(const auto responses, co_await serve_bundle(message.peer_name, std::move(bundle)));
     co_return Message{responses.SerializeAsString()};

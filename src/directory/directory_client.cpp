@@ -30,7 +30,8 @@ Task<DirectoryClient::NodesByHash> DirectoryClient::find_nodes(std::set<uint64_t
     }
     if (requested_shards == 0 || context_.peers.is_suspected(node)) continue;
     asked.add_replica(requested_shards);
-    responses.add_task(attach_index(requests.size(), context_.peers.call_rpc(node, kFindNodes, request, kRequestTimeout)));
+    responses.add_task(
+        attach_index(requests.size(), context_.peers.call_rpc(node, kFindNodes, request, kRequestTimeout)));
     requests.emplace_back(requested_shards, std::move(request));
   }
 
@@ -38,7 +39,8 @@ Task<DirectoryClient::NodesByHash> DirectoryClient::find_nodes(std::set<uint64_t
   NodesByHash nodes;
   std::set<uint64_t> incomplete_hashes;
   while (asked.get_quorum_shards() & ~answered.get_quorum_shards()) {
-    const auto next = co_await responses.take_next(std::max<Duration>(0, deadline - context_.loop.get_monotonic_time()));
+    const auto next =
+        co_await responses.take_next(std::max<Duration>(0, deadline - context_.loop.get_monotonic_time()));
     if (!next) break;
     const auto& [shards, request] = requests[next->index];
     if (!next->result.ok() || next->result->results_size() != request.call_id_hashes_size()) continue;
@@ -53,13 +55,15 @@ Task<DirectoryClient::NodesByHash> DirectoryClient::find_nodes(std::set<uint64_t
     }
   }
   std::erase_if(nodes, [&](const auto& entry) {
-    return !(answered.get_quorum_shards() & get_leg_shard({entry.first})) || incomplete_hashes.contains(entry.first);
+    return !(answered.get_quorum_shards() & get_leg_shard({entry.first})) ||
+           incomplete_hashes.contains(entry.first);
   });
   co_return nodes;
 }
 
 Task<Status> DirectoryClient::store_questions(pb::QuestionBatch batch) {
-  co_return (co_await context_.peers.call_rpc(choose_index_node(), kStoreQuestions, batch, kRequestTimeout)).status();
+  co_return (co_await context_.peers.call_rpc(choose_index_node(), kStoreQuestions, batch, kRequestTimeout))
+      .status();
 }
 
 Task<StatusOr<pb::ReadQuestionsResponse>> DirectoryClient::read_questions(pb::ReadQuestionsRequest request) {
@@ -71,8 +75,9 @@ std::string DirectoryClient::choose_index_node() {
   const std::shared_ptr<const ShardLayout> layout = layouts_.get_layout();
   std::tuple<bool, bool, uint64_t, std::string> best;
   for (const auto& [node, shards] : layout->node_shards) {
-    best = std::max(best, {!context_.peers.is_suspected(node), view->get_site(node) == view->get_site(context_.name),
-                           context_.loop.generate_random(), node});
+    best = std::max(
+        best, {!context_.peers.is_suspected(node), view->get_site(node) == view->get_site(context_.name),
+               context_.loop.generate_random(), node});
   }
   return std::get<std::string>(best);
 }

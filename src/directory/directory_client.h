@@ -16,8 +16,8 @@ class DirectoryClient {
 
   explicit DirectoryClient(NodeContext& context) : context_(context), layouts_(context.membership) {}
 
-  // Returns every node whose record of a leg with such a Call-ID was on a quorum before the call. Omits the hashes
-  // for which it cannot tell, as when their shard has no quorum within a second.
+  // Returns every node whose record of a leg with such a Call-ID was on a quorum before the call. Omits the
+  // hashes for which it cannot tell, as when their shard has no quorum within a second.
   Task<NodesByHash> find_nodes(std::set<uint64_t> call_id_hashes);
   Task<Status> store_questions(pb::QuestionBatch batch);
   // Returns one page of the batches that were stored for a slice before the call.

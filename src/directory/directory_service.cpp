@@ -28,8 +28,10 @@ pb::CallIdNodes list_leg_nodes(const pb::ReadRowsResponse& rows) {
     if (row.is_oversized()) result.set_is_incomplete(true);
     for (const std::string_view value : split_values(row.values())) {
       const RecordHeader header = read_record_header(value);
-      if (header.fact == pb::Record::kLegState || header.fact == pb::Record::kShed) nodes.emplace(header.node);
-      if (header.fact == pb::Record::kShed) nodes.insert(parse_message<pb::Record>(value).shed().invite_node());
+      if (header.fact == pb::Record::kLegState || header.fact == pb::Record::kShed)
+        nodes.emplace(header.node);
+      if (header.fact == pb::Record::kShed)
+        nodes.insert(parse_message<pb::Record>(value).shed().invite_node());
     }
   }
   nodes.erase("");
@@ -48,7 +50,8 @@ Task<StatusOr<pb::FindNodesResponse>> find_nodes(NodeContext& context, pb::FindN
     read.mutable_selection()->set_range_end(make_prefix_range(make_call_id_prefix(hash)).end);
     read.mutable_selection()->set_row_limit(kMaxTagCount);
     Message message{.body = read.SerializeAsString(), .peer_name = context.name};
-    CO_ASSIGN_OR_RETURN(message, co_await context.network.dispatch_request(kReadRows.name, std::move(message)));
+    CO_ASSIGN_OR_RETURN(message,
+                        co_await context.network.dispatch_request(kReadRows.name, std::move(message)));
     auto rows = parse_message<pb::ReadRowsResponse>(message.body);
     *response.add_results() = list_leg_nodes(rows);
     current_shards &= rows.state().current_shards();
@@ -59,15 +62,18 @@ Task<StatusOr<pb::FindNodesResponse>> find_nodes(NodeContext& context, pb::FindN
 }
 
 Task<StatusOr<pb::Empty>> store_questions(NodeContext& context, Catalog& catalog, pb::QuestionBatch batch) {
-  CatalogEntry entry{.value = batch.SerializeAsString(), .expires_at = context.clock.get_time() + kMaxPartitionDuration};
-  entry.key = fmt::format("{}{:016x}", make_slice_prefix(batch.slice()), hash_text(entry.value, context.hash_key));
+  CatalogEntry entry{.value = batch.SerializeAsString(),
+                     .expires_at = context.clock.get_time() + kMaxPartitionDuration};
+  entry.key =
+      fmt::format("{}{:016x}", make_slice_prefix(batch.slice()), hash_text(entry.value, context.hash_key));
   CO_RETURN_IF_ERROR(co_await catalog.put_entry(std::move(entry)));
   co_return pb::Empty();
 }
 
 Task<StatusOr<pb::ReadQuestionsResponse>> read_questions(Catalog& catalog, pb::ReadQuestionsRequest request) {
   CO_ASSIGN_OR_RETURN(const std::vector<CatalogEntry> entries,
-                      co_await catalog.scan_entries(make_slice_prefix(request.slice()), request.page_token(), kMaxPageEntryCount));
+                      co_await catalog.scan_entries(make_slice_prefix(request.slice()), request.page_token(),
+                                                    kMaxPageEntryCount));
   pb::ReadQuestionsResponse response;
   size_t size = 0;
   for (const CatalogEntry& entry : entries) {
@@ -88,8 +94,9 @@ void serve_directory(NodeContext& context, Catalog& catalog) {
   register_rpc(context.network, kStoreQuestions, [&context, &catalog](pb::QuestionBatch batch) {
     return store_questions(context, catalog, std::move(batch));
   });
-  register_rpc(context.network, kReadQuestions,
-               [&catalog](pb::ReadQuestionsRequest request) { return read_questions(catalog, std::move(request)); });
+  register_rpc(context.network, kReadQuestions, [&catalog](pb::ReadQuestionsRequest request) {
+    return read_questions(catalog, std::move(request));
+  });
 }
 
 }  // namespace callcap

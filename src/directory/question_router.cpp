@@ -22,7 +22,8 @@ constexpr Duration kPageInterval = 250 * kMillisecond;
 
 // Returns the delay from `now` to the first multiple of `interval` that is not before `time`.
 Duration get_aligned_delay(Timestamp now, Timestamp time, Duration interval) {
-  return std::clamp<Duration>((time + interval - 1) / interval * interval - now, 0, kLastLookupAge + interval);
+  return std::clamp<Duration>((time + interval - 1) / interval * interval - now, 0,
+                              kLastLookupAge + interval);
 }
 
 }  // namespace
@@ -38,7 +39,8 @@ void QuestionRouter::add_questions(uint64_t number, Timestamp time, std::vector<
 Task<> QuestionRouter::route_new_groups() {
   while (!new_groups_.empty()) {
     const Timestamp now = context_.clock.get_time();
-    const Duration delay = get_aligned_delay(now, new_groups_.front().time + kSecondLookupAge, kBatchInterval);
+    const Duration delay =
+        get_aligned_delay(now, new_groups_.front().time + kSecondLookupAge, kBatchInterval);
     if (delay > 0 && new_groups_.back().has_first_lookup) {
       co_await group_added_.wait_for_notification(delay);
       continue;
@@ -46,7 +48,7 @@ Task<> QuestionRouter::route_new_groups() {
     const auto is_young = [&](const Group& group) { return now < group.time + kSecondLookupAge; };
     const auto due_count = std::ranges::find_if(new_groups_, is_young) - new_groups_.begin();
     std::vector<OpenQuestion*> questions;
-    for (int64_t index = 0; Group& group : new_groups_) {
+    for (int64_t index = 0; Group & group : new_groups_) {
       const bool is_due = index++ < due_count;
       const bool is_first = !std::exchange(group.has_first_lookup, true);
       for (OpenQuestion& open : group.questions) {
@@ -56,7 +58,8 @@ Task<> QuestionRouter::route_new_groups() {
     co_await route_questions(std::move(questions));
     std::move(new_groups_.begin(), new_groups_.begin() + due_count, std::back_inserter(old_groups_));
     new_groups_.erase(new_groups_.begin(), new_groups_.begin() + due_count);
-    if (!old_groups_.empty() && !std::exchange(is_finishing_, true)) context_.loop.spawn_task(finish_old_groups());
+    if (!old_groups_.empty() && !std::exchange(is_finishing_, true))
+      context_.loop.spawn_task(finish_old_groups());
   }
   is_routing_ = false;
 }
@@ -64,7 +67,8 @@ Task<> QuestionRouter::route_new_groups() {
 Task<> QuestionRouter::finish_old_groups() {
   while (!old_groups_.empty()) {
     const Timestamp now = context_.clock.get_time();
-    if (const Duration delay = get_aligned_delay(now, old_groups_.front().time + kLastLookupAge, kStoreInterval)) {
+    if (const Duration delay =
+            get_aligned_delay(now, old_groups_.front().time + kLastLookupAge, kStoreInterval)) {
       co_await sleep_for(context_.loop, delay);
       continue;
     }
@@ -121,7 +125,8 @@ Task<> QuestionRouter::route_questions(std::vector<OpenQuestion*> questions) {
   std::vector<pb::RoutedQuestion> routes;
   for (OpenQuestion* open : questions) {
     const auto& named_hashes = open->question.call_id_hashes();
-    if (!std::all_of(named_hashes.begin(), named_hashes.end(), [&](uint64_t hash) { return nodes.contains(hash); })) {
+    if (!std::all_of(named_hashes.begin(), named_hashes.end(),
+                     [&](uint64_t hash) { return nodes.contains(hash); })) {
       route_to_all_nodes(*open);
       continue;
     }

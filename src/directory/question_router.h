@@ -20,9 +20,9 @@ class QuestionSink {
   ~QuestionSink() = default;
 };
 
-// Gets each final question to every node that has one of its legs. Either the sender finds that node in the index,
-// or the node published late and finds the question. docs/directory.md has the argument. Used on the event loop
-// only, and destroyed after the loop has stopped.
+// Gets each final question to every node that has one of its legs. Either the sender finds that node in the
+// index, or the node published late and finds the question. docs/directory.md has the argument. Used on the
+// event loop only, and destroyed after the loop has stopped.
 class QuestionRouter {
  public:
   // This node needs no stored question before `read_until`. `sink` must outlive the router.
@@ -31,8 +31,8 @@ class QuestionRouter {
 
   // This node asked `questions` at `time`. `number` increases with each call.
   void add_questions(uint64_t number, Timestamp time, std::vector<pb::Question> questions);
-  // The index has the records of this node's legs that began before `published_until`, and the node has had no
-  // leg since `last_leg_time`.
+  // The index has the records of this node's legs that began before `published_until`, and the node has had
+  // no leg since `last_leg_time`.
   void report_progress(Timestamp published_until, Timestamp last_leg_time);
   // For the constructor in the next process.
   Timestamp get_read_until() const { return read_until_; }

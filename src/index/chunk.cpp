@@ -40,7 +40,9 @@ pb::RowDigest get_chunk_digest(std::string_view chunk_key, std::string_view chun
 std::string compress_chunk(std::string_view values) { return compress_frame(values); }
 
 Status decompress_chunk(std::string_view chunk, std::string& values) {
-  return decompress_frame(chunk, kMaxChunkSize, values) ? absl::OkStatus() : absl::DataLossError("an index chunk is not a valid zstd frame");
+  return decompress_frame(chunk, kMaxChunkSize, values)
+             ? absl::OkStatus()
+             : absl::DataLossError("an index chunk is not a valid zstd frame");
 }
 
 }  // namespace callcap

@@ -72,10 +72,13 @@ LegRowSummary summarize_leg_row(std::string_view values) {
 }
 
 // `values` are the canonical ones of a catalog or coverage row. Coverage is not in the expiry queue.
-Timestamp get_retention_start(std::string_view key, std::string_view values, Timestamp now, Duration retention) {
+Timestamp get_retention_start(std::string_view key, std::string_view values, Timestamp now,
+                              Duration retention) {
   if (get_table(key) == Table::kCoverage) return kMaxTimestamp;
-  const Timestamp expiry = std::max(now, parse_message<pb::CatalogValue>(take_value(values).value_or("")).expires_at());
-  return key.starts_with(make_catalog_key(kQuestionKeyPrefix)) ? std::max<Timestamp>(0, expiry - retention) : expiry;
+  const Timestamp expiry =
+      std::max(now, parse_message<pb::CatalogValue>(take_value(values).value_or("")).expires_at());
+  return key.starts_with(make_catalog_key(kQuestionKeyPrefix)) ? std::max<Timestamp>(0, expiry - retention)
+                                                               : expiry;
 }
 
 }  // namespace

@@ -5,9 +5,9 @@
 #include "api/cluster_metrics.h"
 #include "cluster/deleted_blocks.h"
 #include "cluster/synchronized_clock.h"
+#include "directory/rpc_methods.h"
 #include "index/deletion_witness.h"
 #include "index/row.h"
-#include "directory/rpc_methods.h"
 #include "index/rpc_methods.h"
 #include "index/segment_check.h"
 #include "index/write_permission.h"
@@ -37,18 +37,31 @@ constexpr std::string_view kUnrestrictedMethods[] = {kProbeClock.name, kProbe.na
 
 // The sender needs one of the roles. Every member may call a method that is not listed.
 constexpr std::pair<std::string_view, RoleMask> kRequiredRoles[] = {
-    {kWriteMirror.name, kSniffer},      {kGetLogTail.name, kSniffer},
-    {kReadMirror.name, kSniffer},       {kDeliverPeerUpdates.name, kSniffer | kIndex},
-    {kGetCopyAction.name, kStore},      {kWriteFragments.name, kSniffer | kStore},
-    {kAppendPiece.name, kStore | kApi}, {kReadChunkRange.name, kStore | kApi},
-    {kReadPieces.name, kStore | kApi},  {kCheckChunks.name, kStore},
-    {kRebuildChunk.name, kStore},       {kReadRows.name, kStore | kIndex | kApi},
-    {kSearchCalls.name, kApi},          {kListDigests.name, kIndex},
-    {kExchangeState.name, kIndex},      {kKeepBlock.name, kIndex},
-    {kFindNodes.name, kSniffer}, {kStoreQuestions.name, kSniffer}, {kReadQuestions.name, kSniffer},
-    {kGetPlan.name, kSniffer | kIndex},          {kReadFragments.name, kStore},
-    {kFindPendingCall.name, kApi},      {kAppendDeletionLog.name, kIndex | kApi},
-    {kCheckSegments.name, kApi},        {kGetClusterMetrics.name, kApi},
+    {kWriteMirror.name, kSniffer},
+    {kGetLogTail.name, kSniffer},
+    {kReadMirror.name, kSniffer},
+    {kDeliverPeerUpdates.name, kSniffer | kIndex},
+    {kGetCopyAction.name, kStore},
+    {kWriteFragments.name, kSniffer | kStore},
+    {kAppendPiece.name, kStore | kApi},
+    {kReadChunkRange.name, kStore | kApi},
+    {kReadPieces.name, kStore | kApi},
+    {kCheckChunks.name, kStore},
+    {kRebuildChunk.name, kStore},
+    {kReadRows.name, kStore | kIndex | kApi},
+    {kSearchCalls.name, kApi},
+    {kListDigests.name, kIndex},
+    {kExchangeState.name, kIndex},
+    {kKeepBlock.name, kIndex},
+    {kFindNodes.name, kSniffer},
+    {kStoreQuestions.name, kSniffer},
+    {kReadQuestions.name, kSniffer},
+    {kGetPlan.name, kSniffer | kIndex},
+    {kReadFragments.name, kStore},
+    {kFindPendingCall.name, kApi},
+    {kAppendDeletionLog.name, kIndex | kApi},
+    {kCheckSegments.name, kApi},
+    {kGetClusterMetrics.name, kApi},
 };
 
 bool holds_shard(const pb::ShardMap& map, const std::string& node) {
@@ -111,7 +124,8 @@ bool is_content_permitted(std::string_view method, const Message& request, RoleM
     const std::string name = parse_message<pb::WriteFragmentsRequest>(request.body).sender();
     return name.empty() || name == sender;
   }
-  if (method == kStoreQuestions.name) return parse_message<pb::QuestionBatch>(request.body).sender() == sender;
+  if (method == kStoreQuestions.name)
+    return parse_message<pb::QuestionBatch>(request.body).sender() == sender;
   if (method == kGetLogTail.name) return parse_message<pb::LogTailRequest>(request.body).node() == sender;
   // An index node forwards the bundled requests that it has authorized.
   if (method == kDeliverPeerUpdates.name && !(roles & kIndex))

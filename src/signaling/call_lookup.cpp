@@ -28,7 +28,9 @@ TimeRange get_packet_range(Timestamp start) {
 }
 
 // Until the second query, the directory may name an earlier call with the Call-ID, and not yet the right one.
-Duration get_first_query_delay(const TrackerState& state) { return kQueryDelays[uses_directory(state) ? 1 : 0]; }
+Duration get_first_query_delay(const TrackerState& state) {
+  return kQueryDelays[uses_directory(state) ? 1 : 0];
+}
 
 pb::SignalingItem::Query make_query(const LookupKeys& keys, Timestamp start) {
   pb::SignalingItem::Query query;
@@ -159,7 +161,8 @@ void CallLookup::run_step(Timestamp time, pb::SignalingItem& item) {
     }
   };
   for (const Duration delay : kQueryDelays) {
-    visit_lookups(time - delay, [&](const LookupId& id, const Lookup& lookup) { send_query(id, lookup, delay, item); });
+    visit_lookups(time - delay,
+                  [&](const LookupId& id, const Lookup& lookup) { send_query(id, lookup, delay, item); });
     visit_lookups(time - delay - kReplyTimeout, [&](const LookupId& id, Lookup& lookup) {
       if (lookup.has_channel_keys || delay >= get_first_query_delay(state_)) resolve_lookup(id, lookup);
     });
@@ -168,7 +171,8 @@ void CallLookup::run_step(Timestamp time, pb::SignalingItem& item) {
     remove_oldest_lookup();
 }
 
-void CallLookup::send_query(const LookupId& id, const Lookup& lookup, Duration delay, pb::SignalingItem& item) {
+void CallLookup::send_query(const LookupId& id, const Lookup& lookup, Duration delay,
+                            pb::SignalingItem& item) {
   const std::vector<NodeId> nodes = channels_.list_announcing_nodes(id.keys);
   if (!uses_directory(state_) || (lookup.has_channel_keys && nodes.empty())) {
     *item.add_queries() = make_query(id.keys, id.start);
@@ -178,7 +182,8 @@ void CallLookup::send_query(const LookupId& id, const Lookup& lookup, Duration d
   *question.add_queries() = make_query(id.keys, id.start);
   for (const NodeId node : nodes) send_peer_item(state_, node, question);
   if (!lookup.has_channel_keys && delay >= get_first_query_delay(state_))
-    send_question(state_, std::move(question), {id.keys.first}, id.start + kStepDuration, delay == kQueryDelays.back());
+    send_question(state_, std::move(question), {id.keys.first}, id.start + kStepDuration,
+                  delay == kQueryDelays.back());
 }
 
 void CallLookup::resolve_lookup(const LookupId& id, Lookup& lookup) {

@@ -82,7 +82,8 @@ void ChannelHandler::add_remote_channels(NodeId sender, const pb::SignalingItem&
 std::vector<NodeId> ChannelHandler::list_announcing_nodes(const LookupKeys& keys) const {
   std::set<NodeId> nodes;
   for (const uint64_t key : {keys.first, keys.second}) {
-    if (const std::vector<NodeId>* senders = announcing_nodes_.find_value(key)) nodes.insert(senders->begin(), senders->end());
+    if (const std::vector<NodeId>* senders = announcing_nodes_.find_value(key))
+      nodes.insert(senders->begin(), senders->end());
   }
   return {nodes.begin(), nodes.end()};
 }

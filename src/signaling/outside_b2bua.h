@@ -9,7 +9,8 @@ namespace callcap::signaling {
 inline constexpr std::string_view kUnprovedReturnMessage =
     "a leg from outside the cluster names a Call-ID, but its numbers do not prove which call is its parent";
 
-// Handles the first INVITE of `leg`. Asks the nodes with a named Call-ID if this one does not have the parent.
+// Handles the first INVITE of `leg`. Asks the nodes with a named Call-ID if this one does not have the
+// parent.
 void link_returned_leg(TrackerState& state, Leg& leg, const SipEvent& event, const InviteKeys& keys);
 
 // Keeps an ended, proxied `leg` findable for a returned leg that is read late.

@@ -5,7 +5,9 @@
 
 namespace callcap::signaling {
 
-bool uses_directory(const TrackerState& state) { return state.topology->get_sites().size() >= kMinDirectorySnifferCount; }
+bool uses_directory(const TrackerState& state) {
+  return state.topology->get_sites().size() >= kMinDirectorySnifferCount;
+}
 
 void send_question(TrackerState& state, pb::SignalingItem item, absl::Span<const uint64_t> call_id_hashes,
                    Timestamp time, bool is_final) {
@@ -25,7 +27,8 @@ void forward_question(TrackerState& state, const pb::RoutedQuestion& route) {
       state.output.peer_items.push_back({node, route.question().item()});
   };
   std::ranges::for_each(route.destinations(), send_to_node);
-  if (route.is_for_all_nodes()) std::ranges::for_each(sniffers, send_to_node, &std::pair<const std::string, std::string>::first);
+  if (route.is_for_all_nodes())
+    std::ranges::for_each(sniffers, send_to_node, &std::pair<const std::string, std::string>::first);
 }
 
 }  // namespace callcap::signaling

@@ -4,11 +4,13 @@
 
 namespace callcap {
 
-DirectoryChannel::DirectoryChannel(NodeContext& context, PeerInbox& inbox, PeerOutbox& outbox, Timestamp read_until)
+DirectoryChannel::DirectoryChannel(NodeContext& context, PeerInbox& inbox, PeerOutbox& outbox,
+                                   Timestamp read_until)
     : inbox_(inbox), outbox_(outbox), router_(context, *this, read_until) {
   outbox.set_directory_handler([this](uint64_t number, const pb::QueuedPeerUpdate& queued) {
     std::vector<pb::Question> questions;
-    for (const std::string& item : queued.update().signaling()) questions.emplace_back().ParseFromString(item);
+    for (const std::string& item : queued.update().signaling())
+      questions.emplace_back().ParseFromString(item);
     router_.add_questions(number, queued.queued_at(), std::move(questions));
   });
 }

@@ -6,8 +6,8 @@
 
 namespace callcap {
 
-// Connects a QuestionRouter to the engine as if it were a peer, so that the capture log has its questions until
-// they are routed, and their routes afterwards. Used on the event loop only.
+// Connects a QuestionRouter to the engine as if it were a peer, so that the capture log has its questions
+// until they are routed, and their routes afterwards. Used on the event loop only.
 class DirectoryChannel final : private QuestionSink {
  public:
   // The arguments must outlive the object. `read_until` is as for QuestionRouter.
@@ -18,7 +18,9 @@ class DirectoryChannel final : private QuestionSink {
  private:
   void add_routes(std::vector<pb::RoutedQuestion> routes) override;
   Task<> wait_for_commit() override { return inbox_.wait_for_commit(); }
-  void acknowledge_questions(uint64_t last_number) override { outbox_.acknowledge_directory_updates(last_number); }
+  void acknowledge_questions(uint64_t last_number) override {
+    outbox_.acknowledge_directory_updates(last_number);
+  }
 
   PeerInbox& inbox_;
   PeerOutbox& outbox_;

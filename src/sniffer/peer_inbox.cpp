@@ -27,7 +27,8 @@ void PeerInbox::add_local_update(pb::PeerUpdate update) {
 }
 
 Task<> PeerInbox::wait_for_commit() {
-  co_await commit_.wait_until([this, required_count = received_count_] { return committed_count_ >= required_count; });
+  co_await commit_.wait_until(
+      [this, required_count = received_count_] { return committed_count_ >= required_count; });
 }
 
 void PeerInbox::commit_updates(size_t update_count) {

@@ -102,7 +102,8 @@ void PeerOutbox::send_updates(std::vector<pb::QueuedPeerUpdate> updates) {
 }
 
 void PeerOutbox::acknowledge_directory_updates(uint64_t last_number) {
-  for (Channel& channel = channels_.at(kDirectoryName); channel.first_number <= last_number;) remove_first_update(channel);
+  for (Channel& channel = channels_.at(kDirectoryName); channel.first_number <= last_number;)
+    remove_first_update(channel);
 }
 
 void PeerOutbox::send_unsent(Channel& channel) {

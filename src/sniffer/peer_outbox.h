@@ -29,7 +29,8 @@ class PeerOutbox {
   // Sends one request to each destination of `updates`.
   void send_updates(std::vector<pb::QueuedPeerUpdate> updates);
 
-  // The updates for kDirectoryName go to `handler`, with consecutive numbers, and stay until they are acknowledged.
+  // The updates for kDirectoryName go to `handler`, with consecutive numbers, and stay until they are
+  // acknowledged.
   using DirectoryHandler = std::function<void(uint64_t, const pb::QueuedPeerUpdate&)>;
   void set_directory_handler(DirectoryHandler handler) { directory_handler_ = std::move(handler); }
   void acknowledge_directory_updates(uint64_t last_number);

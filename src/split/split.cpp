@@ -2,16 +2,16 @@
 
 #include <fmt/format.h>
 
+#include "base/directory_name.h"
 #include "base/files.h"
 #include "correlate/engine.h"
+#include "proto/questions.pb.h"
 #include "records/timeouts.h"
 #include "split/call_writer.h"
 #include "split/clock_offsets.h"
 #include "split/input_coverage.h"
 #include "split/node_decryptor.h"
 #include "split/node_reader.h"
-#include "base/directory_name.h"
-#include "proto/questions.pb.h"
 
 namespace callcap {
 namespace {

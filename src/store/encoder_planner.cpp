@@ -153,18 +153,21 @@ Task<> EncoderPlanner::collect_ranks(Plan& plan, KeysByPeer keys) {
   }
   for (const auto& [peer, response] : co_await query_peers(plan.slice, keys, /*needs_encoders=*/false)) {
     PeerRanks& ranks = plan.peer_ranks[peer] = {plan.slice, response.can_encode()};
-    for (int index = 0; index < response.ranks_size(); ++index) ranks.ranks[keys[peer][index]] = response.ranks(index);
+    for (int index = 0; index < response.ranks_size(); ++index)
+      ranks.ranks[keys[peer][index]] = response.ranks(index);
   }
 }
 
 // A change of a call's streams on one node nearly always changes the rank of the next node too.
-const EncoderPlanner::PeerRanks* EncoderPlanner::find_unchanged_ranks(const Plan& plan, const std::string& peer,
+const EncoderPlanner::PeerRanks* EncoderPlanner::find_unchanged_ranks(const Plan& plan,
+                                                                      const std::string& peer,
                                                                       std::span<const uint64_t> keys) const {
   const auto entry = plans_.find(plan.slice - 1);
   if (entry == plans_.end() || context_.peers.is_suspected(peer)) return nullptr;
   const Plan& previous = *entry->second;
   const auto answer = previous.peer_ranks.find(peer);
-  if (answer == previous.peer_ranks.end() || plan.slice - answer->second.slice > kMaxReusedSliceCount) return nullptr;
+  if (answer == previous.peer_ranks.end() || plan.slice - answer->second.slice > kMaxReusedSliceCount)
+    return nullptr;
   const auto is_unchanged = [&](uint64_t key) {
     const auto rank = answer->second.ranks.find(key);
     const auto call = previous.calls.find(key);
@@ -210,9 +213,10 @@ Task<EncoderPlanner::Responses> EncoderPlanner::query_peers(int64_t slice, const
     request.mutable_placement_keys()->Assign(peer_keys.begin(), peer_keys.end());
     request.set_needs_encoders(needs_encoders);
     // A bundle is answered as a whole, so a query for ranks would wait for one that waits for it.
-    queries.add_task(attach_index(peers.size(), needs_encoders && keys.size() > kMaxDirectPeerCount
-                                                    ? context_.peers.call_bundled_rpc(peer, peer, kGetPlan, request, kQueryTimeout)
-                                                    : context_.peers.call_rpc(peer, kGetPlan, request, kQueryTimeout)));
+    queries.add_task(attach_index(
+        peers.size(), needs_encoders && keys.size() > kMaxDirectPeerCount
+                          ? context_.peers.call_bundled_rpc(peer, peer, kGetPlan, request, kQueryTimeout)
+                          : context_.peers.call_rpc(peer, kGetPlan, request, kQueryTimeout)));
     peers.push_back(peer);
   }
   const Duration remaining = get_slice_start(slice + 1) + kPlanDeadline - context_.clock.get_time();

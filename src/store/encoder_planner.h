@@ -71,7 +71,8 @@ class EncoderPlanner {
   // Fills Plan::peer_ranks, without the peers that do not answer in time.
   Task<> collect_ranks(Plan& plan, KeysByPeer keys);
   // Returns the answer of `peer` in the previous plan if it most likely holds for `keys` in `plan`, or null.
-  const PeerRanks* find_unchanged_ranks(const Plan& plan, const std::string& peer, std::span<const uint64_t> keys) const;
+  const PeerRanks* find_unchanged_ranks(const Plan& plan, const std::string& peer,
+                                        std::span<const uint64_t> keys) const;
   void choose_parents(Plan& plan, const KeysByPeer& keys) const;
   // Omits the peers that do not answer in time.
   Task<Responses> query_peers(int64_t slice, const KeysByPeer& keys, bool needs_encoders);

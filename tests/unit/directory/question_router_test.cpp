@@ -96,7 +96,9 @@ class QuestionRouterTest : public testing::Test {
     info.set_is_sniffer(true);
     for (size_t index = 0; index < kMinDirectorySnifferCount; ++index) {
       info.set_name(index == 0 ? "asker" : index == 1 ? "holder" : "sniffer" + std::to_string(index));
-      cluster->add_node(info, [this](NodeContext& context) { return std::make_shared<SnifferProcess>(context, receivers); });
+      cluster->add_node(info, [this](NodeContext& context) {
+        return std::make_shared<SnifferProcess>(context, receivers);
+      });
     }
     cluster->run_for(20 * kSecond);
   }
@@ -108,8 +110,12 @@ class QuestionRouterTest : public testing::Test {
     cluster->add_node(info, [](NodeContext& context) { return std::make_shared<IndexProcess>(context); });
   }
 
-  SnifferProcess& get_sniffer(const std::string& name) { return *cluster->get_node(name).get_roles<SnifferProcess>(); }
-  TestLeg make_leg(const std::string& call_id) { return {call_id, cluster->get_time(), cluster->get_options().seed}; }
+  SnifferProcess& get_sniffer(const std::string& name) {
+    return *cluster->get_node(name).get_roles<SnifferProcess>();
+  }
+  TestLeg make_leg(const std::string& call_id) {
+    return {call_id, cluster->get_time(), cluster->get_options().seed};
+  }
 
   void publish_record(const std::string& node, const pb::Record& record) {
     get_sniffer(node).has_legs = true;
@@ -130,7 +136,8 @@ class QuestionRouterTest : public testing::Test {
 
   SimulatedNode& get_replica(const std::string& call_id, int index) {
     const size_t shard = get_shard(make_leg(call_id).get_id().call_id_hash);
-    return cluster->get_node(cluster->get_membership().get_view()->get_shard_map().shards(shard).nodes(index));
+    return cluster->get_node(
+        cluster->get_membership().get_view()->get_shard_map().shards(shard).nodes(index));
   }
 
   size_t count_stored_batches() {
@@ -138,7 +145,10 @@ class QuestionRouterTest : public testing::Test {
     for (const auto& [name, node] : cluster->get_nodes()) {
       if (!node->get_info().is_index()) continue;
       const KeyRange range = make_prefix_range(make_catalog_key(kQuestionKeyPrefix));
-      EXPECT_TRUE(node->get_roles<IndexProcess>()->store.scan_range(range, [&](std::string_view, std::string_view) { return ++count != 0; }).ok());
+      EXPECT_TRUE(
+          node->get_roles<IndexProcess>()
+              ->store.scan_range(range, [&](std::string_view, std::string_view) { return ++count != 0; })
+              .ok());
     }
     return count;
   }
@@ -205,7 +215,8 @@ TEST_F(QuestionRouterTest, NodeThatWasCutOffForAnyTimeGetsTheQuestionAndIdleNode
     cluster->run_for(second_count * kSecond);
     for (const char* node : {"holder", "sniffer2"}) cluster->set_node_isolated(node, false);
     cluster->run_for(2 * kMinute);
-    EXPECT_THAT(receivers[call_id], testing::AllOf(testing::Not(IsEmpty()), testing::Each("holder"))) << call_id;
+    EXPECT_THAT(receivers[call_id], testing::AllOf(testing::Not(IsEmpty()), testing::Each("holder")))
+        << call_id;
   }
 }
 
@@ -288,7 +299,8 @@ TEST_P(RandomFaultTest, EveryQuestionReachesItsNodeWhileNodesFailAndShardsMove) 
     for (int count = cluster->generate_uniform(1, 2); std::ssize(faults) < count;) {
       const int number = 1 + (first_index + faults.size()) % index_node_count;
       const int fault = cluster->generate_uniform(0, kFaultCount - 1);
-      faults.emplace_back(&cluster->get_node("index" + std::to_string(number)), faults.empty() ? fault : kPause);
+      faults.emplace_back(&cluster->get_node("index" + std::to_string(number)),
+                          faults.empty() ? fault : kPause);
     }
     if (round % 2 == 0) faults.emplace_back(&cluster->get_node(round == 2 ? "asker" : "holder"), kPartition);
     for (const bool is_active : {true, false}) {

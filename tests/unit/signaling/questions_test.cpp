@@ -44,9 +44,10 @@ class QuestionTest : public TrackerFixture {
 
 TEST_F(QuestionTest, ReplacingLegIsLinked) {
   start_parent();
-  const TestDialog replacing{.flow = return_hop,
-                             .call_id = "b",
-                             .headers = "Replaces: a81f03c2d9e4 ;from-tag=callee;to-tag=a81f03c2d9e4-caller\r\n"};
+  const TestDialog replacing{
+      .flow = return_hop,
+      .call_id = "b",
+      .headers = "Replaces: a81f03c2d9e4 ;from-tag=callee;to-tag=a81f03c2d9e4-caller\r\n"};
   send_invite(replacing);
   EXPECT_THAT(get_links("proxy", replacing), ElementsAre("PARENT a81f03c2d9e4 replaces"));
 }
@@ -102,10 +103,12 @@ TEST_F(QuestionTest, OnlyTheLastQueryForAnUnknownCallIsFinalAndHasTheTimeOfItsMe
 }
 
 TEST_F(QuestionTest, MrcpMessageIsLookedUpOnTheNodeThatAnnouncedItsChannel) {
-  start_parent("v=0\r\nc=IN IP4 198.18.0.1\r\nm=application 9 TCP/MRCPv2 1\r\n",
-               "v=0\r\nc=IN IP4 198.18.1.2\r\nm=application 1544 TCP/MRCPv2 1\r\na=channel:a@speechsynth\r\n");
+  start_parent(
+      "v=0\r\nc=IN IP4 198.18.0.1\r\nm=application 9 TCP/MRCPv2 1\r\n",
+      "v=0\r\nc=IN IP4 198.18.1.2\r\nm=application 1544 TCP/MRCPv2 1\r\na=channel:a@speechsynth\r\n");
   const Flow channel = make_flow("198.18.0.1:41000", "198.18.1.2:1544");
-  send_frame(channel, channel.build_tcp(0, "MRCP/2.0 57 STOP 1\r\nChannel-Identifier: a@speechsynth\r\n\r\n"));
+  send_frame(channel,
+             channel.build_tcp(0, "MRCP/2.0 57 STOP 1\r\nChannel-Identifier: a@speechsynth\r\n\r\n"));
   run_for_seconds(3);
   EXPECT_EQ(count_packets("gateway", parent), 1);
   EXPECT_THAT(list_questions(), IsEmpty());

@@ -83,7 +83,8 @@ void TrackerFixture::advance_time(Duration duration) {
 }
 
 void TrackerFixture::enlarge_cluster() {
-  for (size_t index = 0; index < kMinDirectorySnifferCount; ++index) topology_->set_site(fmt::format("idle{}", index), "");
+  for (size_t index = 0; index < kMinDirectorySnifferCount; ++index)
+    topology_->set_site(fmt::format("idle{}", index), "");
 }
 
 void TrackerFixture::route_question(Tracker& sender, const std::string& question) {

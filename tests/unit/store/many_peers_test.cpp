@@ -12,7 +12,9 @@ constexpr int kNodeCount = 10;  // Of relays, and of gateways.
 constexpr int kCallCount = kNodeCount * kNodeCount;
 
 IpAddress get_address(int node) { return *parse_ip_address("198.18.0." + std::to_string(node + 1)); }
-std::string get_name(int node) { return (node < kNodeCount ? "media_relay" : "media_gateway") + std::to_string(node); }
+std::string get_name(int node) {
+  return (node < kNodeCount ? "media_relay" : "media_gateway") + std::to_string(node);
+}
 
 class ManyPeersTest : public testing::Test {
  protected:
@@ -34,11 +36,16 @@ class ManyPeersTest : public testing::Test {
   void write_fragment(const std::string& node, uint64_t call, int64_t slice, FragmentOrigin origin) {
     origin.is_live = true;
     const Track track = {.key = 1, .interface = {"core"}, .is_signaling = true, .packets = {{0, 0, 100}}};
-    cluster.start_write({.leg = {call, call}, .node = node, .slice = slice, .tracks = {track},
-                         .payloads = SharedBytes(make_random_bytes(100, call))}, origin);
+    cluster.start_write({.leg = {call, call},
+                         .node = node,
+                         .slice = slice,
+                         .tracks = {track},
+                         .payloads = SharedBytes(make_random_bytes(100, call))},
+                        origin);
   }
 
-  // Returns the number of direct queries. Expects one block per call, of which `relay_block_count` are on relays.
+  // Returns the number of direct queries. Expects one block per call, of which `relay_block_count` are on
+  // relays.
   uint64_t write_slice(size_t relay_track_count, size_t gateway_track_count, int relay_block_count) {
     const double initial_count = cluster.sum_metric("store_blocks_total");
     const double initial_relay_count = cluster.sum_metric("store_blocks_total", "media_relay");
@@ -47,12 +54,14 @@ class ManyPeersTest : public testing::Test {
       const int relay = call / kNodeCount, gateway = kNodeCount + call % kNodeCount;
       const RtpRoute route = {.addresses = {get_address(relay), get_address(gateway)}};
       write_fragment(get_name(relay), call + 1, slice, {.rtp_routes = std::vector(relay_track_count, route)});
-      write_fragment(get_name(gateway), call + 1, slice, {.rtp_routes = std::vector(gateway_track_count, route)});
+      write_fragment(get_name(gateway), call + 1, slice,
+                     {.rtp_routes = std::vector(gateway_track_count, route)});
       write_fragment("relay", call + 1, slice, {.media_nodes = {get_name(relay), get_name(gateway)}});
     }
     cluster.finish_writes();
     EXPECT_EQ(cluster.sum_metric("store_blocks_total") - initial_count, kCallCount);
-    EXPECT_EQ(cluster.sum_metric("store_blocks_total", "media_relay") - initial_relay_count, relay_block_count);
+    EXPECT_EQ(cluster.sum_metric("store_blocks_total", "media_relay") - initial_relay_count,
+              relay_block_count);
     return std::exchange(cluster.get_links().request_counts[kGetPlan.name], 0);
   }
 
