@@ -22,15 +22,15 @@ constexpr Duration kPageInterval = 250 * kMillisecond;
 
 // Returns the delay from `now` to the first multiple of `interval` that is not before `time`.
 Duration get_aligned_delay(Timestamp now, Timestamp time, Duration interval) {
-  return std::clamp<Duration>((time + interval - 1) / interval * interval - now, 0,
-                              kLastLookupAge + interval);
+  return std::max<Duration>(0, (time + interval - 1) / interval * interval - now);
 }
 
 }  // namespace
 
 void QuestionRouter::add_questions(uint64_t number, Timestamp time, std::vector<pb::Question> questions) {
-  // After a step back of cluster time, a later time would block the queue.
-  Group& group = new_groups_.emplace_back(Group{number, std::min(time, context_.clock.get_time())});
+  const Duration age = std::max<Duration>(0, context_.clock.get_time() - time);
+  Group& group = new_groups_.emplace_back(Group{number, context_.loop.get_monotonic_time() - age});
+  group.end_time = group.time + (std::ranges::any_of(questions, &pb::Question::is_final) ? kLastLookupAge : 0);
   for (pb::Question& question : questions) group.questions.push_back({std::move(question)});
   group_added_.notify_all();
   if (!std::exchange(is_routing_, true)) context_.loop.spawn_task(route_new_groups());
@@ -38,7 +38,7 @@ void QuestionRouter::add_questions(uint64_t number, Timestamp time, std::vector<
 
 Task<> QuestionRouter::route_new_groups() {
   while (!new_groups_.empty()) {
-    const Timestamp now = context_.clock.get_time();
+    const Timestamp now = context_.loop.get_monotonic_time();
     const Duration delay =
         get_aligned_delay(now, new_groups_.front().time + kSecondLookupAge, kBatchInterval);
     if (delay > 0 && new_groups_.back().has_first_lookup) {
@@ -48,8 +48,8 @@ Task<> QuestionRouter::route_new_groups() {
     const auto is_young = [&](const Group& group) { return now < group.time + kSecondLookupAge; };
     const auto due_count = std::ranges::find_if(new_groups_, is_young) - new_groups_.begin();
     std::vector<OpenQuestion*> questions;
-    for (int64_t index = 0; Group & group : new_groups_) {
-      const bool is_due = index++ < due_count;
+    for (Group& group : new_groups_) {
+      const bool is_due = !is_young(group);
       const bool is_first = !std::exchange(group.has_first_lookup, true);
       for (OpenQuestion& open : group.questions) {
         if (is_first || (is_due && open.question.is_final())) questions.push_back(&open);
@@ -66,15 +66,15 @@ Task<> QuestionRouter::route_new_groups() {
 
 Task<> QuestionRouter::finish_old_groups() {
   while (!old_groups_.empty()) {
-    const Timestamp now = context_.clock.get_time();
+    const Timestamp now = context_.loop.get_monotonic_time();
     if (const Duration delay =
-            get_aligned_delay(now, old_groups_.front().time + kLastLookupAge, kStoreInterval)) {
+            get_aligned_delay(now, old_groups_.front().end_time, kStoreInterval)) {
       co_await sleep_for(context_.loop, delay);
       continue;
     }
     std::vector<OpenQuestion*> questions;
     int64_t count = 0;
-    for (; count < std::ssize(old_groups_) && old_groups_[count].time + kLastLookupAge <= now; ++count) {
+    for (; count < std::ssize(old_groups_) && old_groups_[count].end_time <= now; ++count) {
       for (OpenQuestion& open : old_groups_[count].questions) {
         if (open.question.is_final() && !open.is_for_all_nodes) questions.push_back(&open);
       }
@@ -82,11 +82,15 @@ Task<> QuestionRouter::finish_old_groups() {
     // In this order: a node that publishes its leg after the lookup then finds the question.
     co_await store_questions(questions);
     co_await route_questions(std::move(questions));
-    co_await sink_.wait_for_commit();
-    sink_.acknowledge_questions(old_groups_[count - 1].number);
+    context_.loop.spawn_task(acknowledge_after_commit(old_groups_[count - 1].number));
     old_groups_.erase(old_groups_.begin(), old_groups_.begin() + count);
   }
   is_finishing_ = false;
+}
+
+Task<> QuestionRouter::acknowledge_after_commit(uint64_t last_number) {
+  co_await sink_.wait_for_commit();
+  sink_.acknowledge_questions(last_number);
 }
 
 Task<> QuestionRouter::store_questions(std::span<OpenQuestion* const> questions) {

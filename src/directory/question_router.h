@@ -45,7 +45,8 @@ class QuestionRouter {
   };
   struct Group {
     uint64_t number = 0;
-    Timestamp time = 0;
+    Timestamp time = 0;  // Monotonic, as is the next.
+    Timestamp end_time = 0;  // Of the last lookup, if a question is final.
     std::vector<OpenQuestion> questions;
     bool has_first_lookup = false;
   };
@@ -53,6 +54,7 @@ class QuestionRouter {
   // These run while their queue has a group.
   Task<> route_new_groups();
   Task<> finish_old_groups();
+  Task<> acknowledge_after_commit(uint64_t last_number);
   Task<> store_questions(std::span<OpenQuestion* const> questions);
   Task<> route_questions(std::vector<OpenQuestion*> questions);
   void route_to_all_nodes(OpenQuestion& open);

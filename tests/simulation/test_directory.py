@@ -14,14 +14,15 @@ SCENARIO = {
 }
 
 
-def make_fault(kind, nodes, start_seconds, duration_seconds):
-    return {"kind": kind, "nodes": nodes, "start_seconds": start_seconds, "duration_seconds": duration_seconds}
+def make_fault(kind, nodes, start, duration):
+    return {"kind": kind, "nodes": nodes, "start_seconds": start, "duration_seconds": duration}
 
 
 FAULTS = {
     "none": [],
     "replica_is_emptied": [make_fault("empty_disk", ["index1"], 10, 5)],
-    "two_replicas_are_paused": [make_fault("pause", ["index1"], 10, 30), make_fault("pause", ["index2"], 15, 20)],
+    "two_replicas_are_paused": [
+        make_fault("pause", ["index1"], 10, 30), make_fault("pause", ["index2"], 15, 20)],
     "index_node_is_added_and_killed": [make_fault("added_node_and_kill", ["index1"], 10, 10)],
     "proxy_is_cut_off": [make_fault("partition", ["proxy1"], 5, 38)],
     "proxies_restart": [make_fault("kill", [f"proxy{number}"], 8 * number, 2) for number in range(1, 5)],
