@@ -30,7 +30,8 @@ Duration get_aligned_delay(Timestamp now, Timestamp time, Duration interval) {
 void QuestionRouter::add_questions(uint64_t number, Timestamp time, std::vector<pb::Question> questions) {
   const Duration age = std::max<Duration>(0, context_.clock.get_time() - time);
   Group& group = new_groups_.emplace_back(Group{number, context_.loop.get_monotonic_time() - age});
-  group.end_time = group.time + (std::ranges::any_of(questions, &pb::Question::is_final) ? kLastLookupAge : 0);
+  group.end_time =
+      group.time + (std::ranges::any_of(questions, &pb::Question::is_final) ? kLastLookupAge : 0);
   for (pb::Question& question : questions) group.questions.push_back({std::move(question)});
   group_added_.notify_all();
   if (!std::exchange(is_routing_, true)) context_.loop.spawn_task(route_new_groups());
@@ -67,8 +68,7 @@ Task<> QuestionRouter::route_new_groups() {
 Task<> QuestionRouter::finish_old_groups() {
   while (!old_groups_.empty()) {
     const Timestamp now = context_.loop.get_monotonic_time();
-    if (const Duration delay =
-            get_aligned_delay(now, old_groups_.front().end_time, kStoreInterval)) {
+    if (const Duration delay = get_aligned_delay(now, old_groups_.front().end_time, kStoreInterval)) {
       co_await sleep_for(context_.loop, delay);
       continue;
     }

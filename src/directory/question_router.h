@@ -45,7 +45,7 @@ class QuestionRouter {
   };
   struct Group {
     uint64_t number = 0;
-    Timestamp time = 0;  // Monotonic, as is the next.
+    Timestamp time = 0;      // Monotonic, as is the next.
     Timestamp end_time = 0;  // Of the last lookup, if a question is final.
     std::vector<OpenQuestion> questions;
     bool has_first_lookup = false;
