@@ -28,6 +28,8 @@ constexpr Duration kMaxContestedTime = 5 * kMinute;
 // of two, as are the ages at which requests are repeated.
 constexpr Duration kStaleRangeAge = kMaxContestedTime + kMinute;
 constexpr int64_t kStaleIntervalCount = 16;
+// For this long after EngineState::late_evidence_time, they are evaluated in every interval.
+constexpr Duration kLateEvidenceTime = 3 * kEvaluationInterval;
 
 // In a sender's backlog, the end of a binding arrives within this time after its start. The binding's receipt
 // is published later.
@@ -583,7 +585,8 @@ void Attributor::evaluate_stream(Stream& stream, Duration minimum_age) {
     const Duration age = std::max(state_.now - range.start, minimum_age);
     const bool is_scheduled =
         range.next_evaluation_time <= state_.now &&
-        age / kEvaluationInterval % get_interval_count(stream, index, range.next_evaluation_time) == 0;
+        (state_.now < state_.late_evidence_time + kLateEvidenceTime ||
+         age / kEvaluationInterval % get_interval_count(stream, index, range.next_evaluation_time) == 0);
     const bool is_due = age >= kMinEvaluationAge && (is_scheduled || minimum_age > 0);
     // The receiver does not wait for the verdict of unrelated UDP.
     if (is_due && update_range(stream, index, age) && !first_changed_index &&
@@ -661,6 +664,7 @@ bool Attributor::update_range(Stream& stream, size_t range_index, Duration age) 
   const bool is_changed = was_pending || !evaluation.verdict.has_same_owner(range.verdict);
   range.verdict.has_unknown_candidate = evaluation.verdict.has_unknown_candidate;
   if (is_changed) set_verdict(stream, range_index, evaluation);
+  if (is_changed && interval_count > 1) state_.late_evidence_time = state_.now;
   // A node that is cut off can have bindings although it has never sent one here.
   if (state_.is_isolated() && !range.verdict.is_attributed()) {
     range.verdict.has_unknown_candidate = true;

@@ -340,6 +340,9 @@ void EngineCore::add_peer_update(const pb::PeerUpdate& update) {
   if (state_.coverage.get_source_watermark(update.sender()) <
       std::min(update.previous_watermark(), downtime_end_))
     state_.output.state_start = downtime_end_;
+  if (update.role() != pb::PeerUpdate::MEDIA &&
+      state_.coverage.get_source_watermark(update.sender()) + kMinute < update.watermark())
+    state_.late_evidence_time = state_.now;
   state_.coverage.add_update(update);
   watermarks_.add_peer_update(update);
   for (const std::string& item : update.signaling()) tracker_->add_peer_item(update.sender(), item);

@@ -24,6 +24,8 @@ struct EngineState {
   Timestamp last_packet_time = 0;
   Timestamp delayed_until = 0;        // The end of the last CaptureLoss::Scope::kFilterDelay.
   Timestamp last_isolation_time = 0;  // See Engine::report_isolation.
+  // When a proxy last ended a long silence, or an old range got another verdict.
+  Timestamp late_evidence_time = 0;
   StreamTable streams;
   BindingTable bindings;
   PeerTable peers;
@@ -48,8 +50,8 @@ struct EngineState {
   void add_media_item(const std::string& destination, const pb::MediaItem& item);
 
   void serialize(auto& archive) {
-    archive(now, last_packet_time, delayed_until, last_isolation_time, streams, bindings, peers, coverage,
-            statistics);
+    archive(now, last_packet_time, delayed_until, last_isolation_time, late_evidence_time, streams, bindings,
+            peers, coverage, statistics);
   }
 };
 
