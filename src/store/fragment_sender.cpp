@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "store/pool_fallback.h"
 #include "store/schedule.h"
 #include "store/stripe.h"
 
@@ -41,6 +42,7 @@ FragmentSender::FragmentSender(NodeContext& context)
     return read_fragments(std::move(request.body));
   });
   context.loop.spawn_task(expire_srtp_keys());
+  context.loop.spawn_task(monitor_remote_pool(context));
 }
 
 Task<> FragmentSender::expire_srtp_keys() {
@@ -127,8 +129,11 @@ Task<StatusOr<pb::BlockLocation>> FragmentSender::retry_write(BatchEntry first_a
 std::optional<std::string> FragmentSender::choose_node(uint64_t placement_key,
                                                        const std::vector<std::string>& tried_nodes) {
   if (tried_nodes.size() == kMaxAttemptCount) return std::nullopt;
-  if (auto view = context_.membership.get_view(); !ranking_ || ranking_->get_view() != view)
-    ranking_.emplace(std::move(view), context_.name);
+  const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
+  const StorePool& pool = select_reachable_pool(context_, *view, view->get_site(context_.name));
+  if (!ranking_ || &ranking_->get_pool() != &pool) ranking_.emplace(view, pool);
+  // During a fallback, a site's own nodes write segments that repair later moves back to its pool.
+  const bool is_fallback = &pool != &view->get_store_pool(context_.name);
   const auto is_untried = [&](const pb::NodeInfo& node) {
     return std::ranges::count(tried_nodes, node.name()) == 0;
   };
@@ -142,8 +147,11 @@ std::optional<std::string> FragmentSender::choose_node(uint64_t placement_key,
              return tried && tried->failure_domain() == node.failure_domain();
            });
   };
+  const auto is_local_fallback = [&](const pb::NodeInfo& node) {
+    return is_fallback && node.site() == view->get_site(context_.name) && is_healthy(node);
+  };
   for (const NodePredicate& is_eligible :
-       std::array<NodePredicate, 3>{is_in_untried_domain, is_healthy, is_untried}) {
+       std::array<NodePredicate, 4>{is_local_fallback, is_in_untried_domain, is_healthy, is_untried}) {
     if (std::optional<std::string> node = ranking_->choose_node(placement_key, is_eligible)) return node;
   }
   return std::nullopt;

@@ -171,10 +171,9 @@ bool is_pool_full(const StorePool& pool, const std::map<std::string, bool>& is_n
   return StorePool(std::move(nodes)).get_domain_count() < required_count;
 }
 
-EncoderRanking::EncoderRanking(std::shared_ptr<const ClusterView> view, std::string_view sender)
-    : view_(std::move(view)) {
-  for (const pb::NodeInfo* node : view_->get_store_pool(sender).get_nodes())
-    candidates_.push_back({hash_text(node->name()), node});
+EncoderRanking::EncoderRanking(std::shared_ptr<const ClusterView> view, const StorePool& pool)
+    : view_(std::move(view)), pool_(&pool) {
+  for (const pb::NodeInfo* node : pool.get_nodes()) candidates_.push_back({hash_text(node->name()), node});
 }
 
 std::optional<std::string> EncoderRanking::choose_node(uint64_t placement_key,

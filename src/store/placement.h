@@ -52,9 +52,13 @@ bool is_nearly_full(const pb::NodeInfo& node);
 // site.
 class EncoderRanking {
  public:
-  EncoderRanking(std::shared_ptr<const ClusterView> view, std::string_view sender);
+  // `pool` is that of the sender, and points into `view`.
+  EncoderRanking(std::shared_ptr<const ClusterView> view, const StorePool& pool);
+  EncoderRanking(const std::shared_ptr<const ClusterView>& view, std::string_view sender)
+      : EncoderRanking(view, view->get_store_pool(sender)) {}
 
   const std::shared_ptr<const ClusterView>& get_view() const { return view_; }
+  const StorePool& get_pool() const { return *pool_; }
   // Returns the name of the highest-ranked node that satisfies `is_eligible`.
   std::optional<std::string> choose_node(uint64_t placement_key, const NodePredicate& is_eligible) const;
 
@@ -65,6 +69,7 @@ class EncoderRanking {
   };
 
   std::shared_ptr<const ClusterView> view_;
+  const StorePool* pool_;
   std::vector<Candidate> candidates_;
 };
 

@@ -18,7 +18,7 @@ bool share_machine(const pb::NodeInfo& left, const pb::NodeInfo& right) {
 
 const StorePool& get_repair_pool(const ClusterView& view, const pb::Segment& segment) {
   const StorePools& pools = view.get_store_pools();
-  if (!segment.site().empty()) return pools.get_site_pool(segment.site());
+  if (!segment.site().empty() || segment.is_outside_pool()) return pools.get_site_pool(segment.site());
   std::set<std::string_view> sites;
   for (const std::string& holder : segment.holders()) sites.insert(view.get_site(holder));
   if (sites.size() == 1) return pools.get_site_pool(*sites.begin());

@@ -8,6 +8,7 @@
 #include "cluster/storage_format.h"
 #include "store/audit_requests.h"
 #include "store/placement.h"
+#include "store/pool_fallback.h"
 #include "store/schedule.h"
 #include "store/store_rpc.h"
 
@@ -252,7 +253,7 @@ bool SegmentWriter::is_holder_healthy(const pb::NodeInfo& node) const {
 
 SegmentWriter::Placement SegmentWriter::select_placement(size_t max_chunk_count) const {
   const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
-  const StorePool& pool = view->get_store_pools().get_site_pool(site_);
+  const StorePool& pool = select_reachable_pool(context_, *view, site_);
   std::optional<ErasureCode> grouped_code;
   std::vector<const pb::NodeInfo*> holders;
   if (uses_parity_groups(pool) && get_writable_format_version(*view) >= 3) {
@@ -300,7 +301,7 @@ bool SegmentWriter::needs_rotation(size_t max_chunk_count) const {
   if (context_.clock.get_time() >= open_->rotation_time) return true;
   if (open_->tail.offset * segment.data_chunk_count() >= kMaxSegmentDataSize) return true;
   const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
-  const StorePool& pool = view->get_store_pools().get_site_pool(site_);
+  const StorePool& pool = select_reachable_pool(context_, *view, site_);
   for (const std::string& holder : segment.holders()) {
     if (!pool.contains_node(holder) || context_.peers.is_suspected(holder)) return true;
   }
@@ -331,6 +332,9 @@ Task<Status> SegmentWriter::open_segment(size_t max_chunk_count) {
   segment.set_data_chunk_count(code.data_count);
   segment.set_group_count(code.group_count);
   segment.set_site(site_);
+  const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
+  segment.set_is_outside_pool(!std::ranges::all_of(
+      holders, std::bind_front(&StorePool::contains_node, &view->get_store_pools().get_site_pool(site_))));
   segment.mutable_holders()->Assign(holders.begin(), holders.end());
   segment.set_write_deadline(opened.rotation_time + kAppendTimeout);
   segment.set_is_permanent(lifetime_ == Lifetime::kPermanent);

@@ -65,6 +65,64 @@ TEST(StoreSiteTest, SmallSiteUsesOnlyTheLargestSite) {
   EXPECT_TRUE(cluster.are_all_readable());
 }
 
+TEST(StoreSiteTest, SmallSiteStoresWithoutTheLargestSite) {
+  for (const size_t own_count : {0, 1, 2}) {
+    SCOPED_TRACE(own_count);
+    StoreCluster cluster(own_count);
+    add_site(cluster, "east", 30);
+    add_site(cluster, "west", 3);
+    cluster.write_slices(2, 40);
+    cluster.get_writes().clear();
+    power_off_stores(cluster, "east");
+    cluster.write_slices(4, 40);
+    EXPECT_LT(cluster.get_max_acknowledgement_delay(), 20 * kSecond);
+    EXPECT_TRUE(cluster.are_all_readable());
+  }
+}
+
+TEST(StoreSiteTest, ChunksReturnFromTheFallbackSite) {
+  StoreCluster cluster(0, {.retention = kRetention});
+  add_site(cluster, "north", 1);
+  add_site(cluster, "east", 4);
+  add_site(cluster, "west", 3);
+  pb::NodeInfo client;
+  client.set_name("north-relay");
+  client.set_site("north");
+  cluster.add_client(client);
+  power_off_stores(cluster, "east");
+  cluster.run_for(10 * kSecond);
+  const int64_t slice = cluster.run_until_emission();
+  for (uint64_t call = 0; call < 40; ++call) cluster.start_write("north-relay", call, slice);
+  cluster.finish_writes();
+  for (size_t index = 1; index <= 4; ++index) cluster.get_store(index).start_process();
+  cluster.run_for(kRepairDuration);
+  EXPECT_EQ(cluster.sum_metric("store_degraded_segments"), 0);
+  power_off_stores(cluster, "west");
+  EXPECT_TRUE(cluster.are_all_readable());
+}
+
+TEST(StoreSiteTest, RepairKeepsASmallSitesChunksOutOfAThirdSite) {
+  for (const char* site : {"north", kCapturingSite}) {
+    StoreCluster cluster(0, {.retention = kRetention});
+    add_site(cluster, site, 1);
+    add_site(cluster, "east", 10);
+    add_site(cluster, "west", 6);
+    pb::NodeInfo client;
+    client.set_name("north-relay");
+    client.set_site(site);
+    cluster.add_client(client);
+    const int64_t slice = cluster.run_until_emission();
+    for (uint64_t call = 0; call < 100; ++call) cluster.start_write("north-relay", call, slice);
+    cluster.finish_writes();
+    for (const char* name : {"store1", "store2", "store3"}) {
+      ASSERT_TRUE(cluster.run_task(cluster.get_membership().decommission_node(name)).ok());
+      cluster.run_for(2 * kMinute);
+    }
+    EXPECT_EQ(cluster.sum_metric("store_degraded_segments"), 0);
+    EXPECT_THAT(count_chunks_by_site(cluster), Each(testing::Not(testing::Contains(testing::Key("west")))));
+  }
+}
+
 TEST(StoreSiteTest, SmallSitesShareTheirStores) {
   StoreCluster cluster(1);
   add_site(cluster, "east", 2);
