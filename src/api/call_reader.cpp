@@ -128,29 +128,36 @@ void CallReader::start_decoding() {
   }
 }
 
-std::vector<CallReader::SliceRead> CallReader::list_first_segment_reads() const {
-  std::vector<SliceRead> first_reads;
-  std::set<uint64_t> segment_ids;
-  for (const SliceRead& read : reads_) {
-    const size_t known_count = segment_ids.size();
-    for (const pb::Record& record : read.slice.fragments())
-      segment_ids.insert(record.fragment().location().segment_id());
-    if (segment_ids.size() > known_count) first_reads.push_back(read);
-  }
-  return first_reads;
-}
-
+// A segment's first block shows whether it is reachable at all, so only the others are read again.
 Task<Status> CallReader::check_reads(std::vector<SliceRead> reads) {
+  std::set<uint64_t> segment_ids;
   for (const SliceRead& read : reads) {
     bool has_failed = false;
-    for (const auto& block : read.blocks) {
+    for (size_t index = 0; const auto& [id, location] : list_blocks(read.slice)) {
+      const Future<StatusOr<SharedBytes>>& block = read.blocks[index++];
       co_await block.wait_until_ready();
+      const bool may_retry = segment_ids.contains(location.segment_id());
+      if (may_retry && is_transient(block.get_value().status()))
+        block.get_value() = co_await store_.read_block(location);
+      if (block.get_value().ok()) segment_ids.insert(location.segment_id());
       has_failed |= !block.get_value().ok();
     }
     if (!has_failed) continue;
     const auto slice = std::make_shared<const pb::Manifest>(read.slice);
     CO_RETURN_IF_ERROR((co_await decode_slice(loop_, slice, read.blocks)).status());
   }
+  co_return absl::OkStatus();
+}
+
+Task<Status> CallReader::check_unread_slices() {
+  std::vector<pb::BlockLocation> locations;
+  std::vector<const pb::Manifest*> slices;  // By location.
+  for (const pb::Manifest& slice : unread_slices_) {
+    for (const auto& [id, location] : list_blocks(slice)) locations.push_back(location);
+    slices.resize(locations.size(), &slice);
+  }
+  for (const size_t index : co_await store_.find_unreadable_blocks(std::move(locations)))
+    CO_RETURN_IF_ERROR(co_await check_reads(std::vector(1, start_slice_read(*slices[index]))));
   co_return absl::OkStatus();
 }
 
@@ -163,10 +170,11 @@ Task<StatusOr<Fragments>> CallReader::read_next_slice() {
 
 Task<StatusOr<Fragments>> CallReader::read_with_retries() {
   start_reads();
-  std::vector<SliceRead> first_reads;
-  if (!has_returned_slice_) first_reads = list_first_segment_reads();
+  if (!has_returned_slice_) {
+    CO_RETURN_IF_ERROR(co_await check_reads(std::vector(reads_.begin(), reads_.end())));
+    if (!unread_slices_.empty()) CO_RETURN_IF_ERROR(co_await check_unread_slices());
+  }
   start_decoding();
-  CO_RETURN_IF_ERROR(co_await check_reads(std::move(first_reads)));
   const SliceDecoding decoding = std::move(decodings_.front());
   decodings_.pop_front();
   decode_ahead_size_ -= decoding.stored_size;

@@ -33,7 +33,7 @@ class CallReader {
   // The peak memory of reading the call and merging its packets.
   size_t get_memory_estimate() const { return memory_estimate_; }
   // Returns fragments that hold every listed track of the next slice, or Unavailable. Requires
-  // !is_finished(). The first slice fails if any segment within the read-ahead is unreadable. After it, a
+  // !is_finished(). The first slice fails if the holders of any block are unavailable. After it, a
   // response has begun, so transient failures are retried.
   Task<StatusOr<std::vector<Fragment>>> read_next_slice();
   // Returns the results of read_next_slice for the next slice and for a few more that are already decoded. A
@@ -55,9 +55,8 @@ class CallReader {
   SliceRead start_slice_read(pb::Manifest slice);
   void start_reads();
   void start_decoding();
-  // Returns the started reads that are the first of a segment.
-  std::vector<SliceRead> list_first_segment_reads() const;
   Task<Status> check_reads(std::vector<SliceRead> reads);
+  Task<Status> check_unread_slices();
   Task<StatusOr<std::vector<Fragment>>> read_with_retries();
 
   EventLoop& loop_;

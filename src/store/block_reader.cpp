@@ -2,13 +2,16 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "store/segment_object.h"
-#include "store/stripe.h"
+#include "store/store_rpc.h"
 
 namespace callcap {
 namespace {
 
 constexpr size_t kMaxCachedSegmentCount = 16384;
+constexpr size_t kMaxPendingProbeCount = 256;
 constexpr Duration kCacheRefreshInterval = kMinute;
 constexpr Duration kStaleEntryTimeout = 100 * kMillisecond;
 
@@ -50,6 +53,38 @@ Task<StatusOr<SharedBytes>> BlockReader::read_block(pb::BlockLocation location) 
   co_return add_context(block.status(), fmt::format("segment {:016x}", location.segment_id()));
 }
 
+Task<std::vector<size_t>> BlockReader::find_unreadable_blocks(std::vector<pb::BlockLocation> locations) {
+  std::set<ChunkId> probed_chunks;
+  TaskGroup<IndexedResult<Status>> probes(context_.loop);
+  std::vector<size_t> unreadable_indexes;
+  for (size_t index = 0; index < locations.size() || probes.get_pending_count() > 0;) {
+    if (index == locations.size() || probes.get_pending_count() >= kMaxPendingProbeCount) {
+      const IndexedResult<Status> probe = *co_await probes.take_next();
+      if (probe.result.ok()) continue;
+      unreadable_indexes.push_back(probe.index);
+      // Further probes of an unreachable site would only wait for their timeouts.
+      if (unreadable_indexes.size() == kMaxPendingProbeCount) break;
+      continue;
+    }
+    const pb::BlockLocation& location = locations[index++];
+    if (location.piece_size() == 0 || location.size() / location.piece_size() > kMaxChunkCount) continue;
+    for (const BlockExtent& extent : get_block_extents(location)) {
+      if (probed_chunks.insert({location.segment_id(), extent.chunk_index}).second)
+        probes.add_task(attach_index(index - 1, probe_extent(location, extent)));
+    }
+  }
+  co_return unreadable_indexes;
+}
+
+Task<Status> BlockReader::probe_extent(pb::BlockLocation location, BlockExtent extent) {
+  CO_ASSIGN_OR_RETURN(const SharedSegment segment, co_await find_segment(location.segment_id()));
+  if (is_segment_migrated(*segment)) co_return absl::OkStatus();
+  CO_RETURN_IF_ERROR(validate_location(*segment, location));
+  const uint64_t offset = location.stripe_offset() + kPieceHeaderSize + extent.piece_offset;
+  co_return (co_await chunks_.read_chunk({ChunkRead::Mode::kRange, segment, extent.chunk_index, offset, 1}))
+      .status();
+}
+
 Task<> BlockReader::read_if_moved(SharedSegment segment, pb::BlockLocation location,
                                   Future<StatusOr<SharedBytes>> result) {
   const SharedSegment current = (co_await load_segment(location.segment_id())).value_or(segment);
@@ -60,6 +95,7 @@ Task<> BlockReader::read_if_moved(SharedSegment segment, pb::BlockLocation locat
 
 Task<StatusOr<std::string>> BlockReader::find_segment_site(uint64_t segment_id) {
   CO_ASSIGN_OR_RETURN(const SharedSegment segment, co_await find_segment(segment_id));
+  if (!segment->site().empty()) co_return segment->site();
   const std::string& node = is_segment_migrated(*segment) ? context_.name : segment->holders(0);
   co_return std::string(context_.membership.get_view()->get_site(node));
 }

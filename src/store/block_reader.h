@@ -5,6 +5,7 @@
 #include "runtime/synchronization.h"
 #include "store/hedged_reader.h"
 #include "store/segment_catalog.h"
+#include "store/stripe.h"
 
 namespace callcap {
 
@@ -16,7 +17,9 @@ class BlockReader {
 
   // Returns the decrypted and authenticated block.
   Task<StatusOr<SharedBytes>> read_block(pb::BlockLocation location);
-  // Returns the site of the segment's first chunk, or this node's if it has none.
+  // As in StoreClient.
+  Task<std::vector<size_t>> find_unreadable_blocks(std::vector<pb::BlockLocation> locations);
+  // Returns the segment's site, or else that of its first chunk, or this node's if it has none.
   Task<StatusOr<std::string>> find_segment_site(uint64_t segment_id);
 
  private:
@@ -30,6 +33,7 @@ class BlockReader {
   Task<StatusOr<SharedSegment>> load_segment(uint64_t segment_id);
   Task<StatusOr<SharedBytes>> read_extents(SharedSegment segment, pb::BlockLocation location,
                                            ChunkRead::Mode mode);
+  Task<Status> probe_extent(pb::BlockLocation location, BlockExtent extent);
   Task<> read_if_moved(SharedSegment segment, pb::BlockLocation location,
                        Future<StatusOr<SharedBytes>> result);
 

@@ -23,6 +23,10 @@ class ClusterStoreClient final : public StoreClient {
     return reader_.read_block(std::move(location));
   }
 
+  Task<std::vector<size_t>> find_unreadable_blocks(std::vector<pb::BlockLocation> locations) override {
+    return reader_.find_unreadable_blocks(std::move(locations));
+  }
+
   Task<StatusOr<pb::BlockLocation>> keep_block(pb::BlockLocation location) override {
     if (location.size() == 0) co_return location;
     StatusOr<SharedBytes> block = co_await reader_.read_block(location);

@@ -23,6 +23,12 @@ class StoreClient {
   // Returns the verified input of decode_block. Reconstructs it if a holder is slow, down or corrupt.
   virtual Task<StatusOr<SharedBytes>> read_block(pb::BlockLocation location) = 0;
 
+  // Returns the indexes of `locations` at which read_block would probably fail, with at least one for each
+  // chunk that can be neither read nor reconstructed. Reads one byte per chunk.
+  virtual Task<std::vector<size_t>> find_unreadable_blocks(std::vector<pb::BlockLocation> /*locations*/) {
+    co_return std::vector<size_t>();
+  }
+
   // Copies a block, or its successor if it has expired, to a segment that never expires.
   virtual Task<StatusOr<pb::BlockLocation>> keep_block(pb::BlockLocation location) = 0;
 

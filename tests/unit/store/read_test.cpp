@@ -87,6 +87,28 @@ TEST(StoreReadTest, HedgesForAHolderThatAnswersItsQueueSlowly) {
   EXPECT_LT(cluster.get_time() - start, 100 * kMillisecond);
 }
 
+// A response that has begun can only be broken off.
+TEST(StoreReadTest, FirstSliceFailsIfAnyLaterBlockIsUnavailable) {
+  for (const Duration duration : {kMinute, 35 * kMinute}) {
+    StoreCluster cluster(12);
+    const pb::Manifest manifest = write_long_call(cluster, duration, 4);
+    const pb::BlockLocation& last = manifest.fragments().rbegin()->fragment().location();
+    const std::vector<pb::Segment> segments = cluster.get_segments();
+    const pb::Segment& segment = *std::ranges::find(segments, last.segment_id(), &pb::Segment::id);
+    for (size_t index = 0; index < get_chunk_count(segment); ++index) {
+      SimulatedDisk& disk = cluster.get_node(segment.holders(index)).get_disk();
+      // A chunk that ends early fails only the last reads, and one that is absent fails the probes too.
+      const std::string path = get_chunk_path(get_chunk_name(segment, index));
+      const uint64_t size = duration == kMinute ? last.stripe_offset() : 0;
+      ASSERT_TRUE(disk.open_file(path, Disk::OpenMode::kExisting).value()->truncate_to(size).ok());
+    }
+    CallReader reader(cluster.get_node("relay").get_context().loop, cluster.get_client(), manifest);
+    const Status status = cluster.run_task(reader.read_next_slice()).status();
+    EXPECT_TRUE(absl::IsUnavailable(status)) << status;
+    EXPECT_NE(status.message().find("holder store"), std::string::npos) << status;
+  }
+}
+
 TEST(StoreReadTest, ReadsAnHourInFiveSecondsFromHardDisksWithFewHedgedReads) {
   StoreCluster cluster(12);
   const pb::Manifest manifest = write_long_call(cluster, kHour, 4);
