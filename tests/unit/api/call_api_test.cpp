@@ -253,10 +253,12 @@ TEST_F(ApiTest, ReadsADurationInEachForm) {
 }
 
 TEST_F(ApiTest, FailurePartWayIsAnErrorToTheClient) {
-  // The bytes before the missing block exceed those that compression holds back.
-  add_call(TestCall(), 59 * kSecond);
-  run_on_loop([&] { store.blocks.erase(11); });
+  // The first block is beyond those that are read before the response begins.
+  add_call(TestCall(), 22 * kMinute);
+  run_on_loop([&] { store.blocks.erase(260); });
   EXPECT_THAT(get_message(download_dump(make_client()).status()), HasSubstr("incomplete"));
+  run_on_loop([&] { store.blocks.erase(11); });
+  EXPECT_THAT(request_json("/v1/calls/call1/pcapng", 503).dump(), HasSubstr("store3"));
 }
 
 TEST_F(ApiTest, UnreadableLaterSegmentIsUnavailableBeforeTheFirstByteAndWithoutRetries) {
@@ -268,11 +270,11 @@ TEST_F(ApiTest, UnreadableLaterSegmentIsUnavailableBeforeTheFirstByteAndWithoutR
 }
 
 TEST_F(ApiTest, ClientContinuesAFailedOrStalledDownloadOnAnotherConnection) {
-  const std::string expected = add_call(TestCall(), 59 * kSecond);
+  const std::string expected = add_call(TestCall(), 22 * kMinute);
   const ApiClient client = make_client("secret", {make_url(server->get_port())});
-  run_on_loop([&] { store.blocks_to_fail_once = {11}; });
+  run_on_loop([&] { store.blocks_to_fail_once = {260}; });
   EXPECT_TRUE(download_dump(client).value() == expected);
-  run_on_loop([&] { store.blocks_to_stall_once = {11}; });
+  run_on_loop([&] { store.blocks_to_stall_once = {260}; });
   EXPECT_TRUE(download_dump(client).value() == expected);
 }
 
@@ -313,8 +315,8 @@ TEST_F(ApiTest, RefusesALargeDownloadBeyondTheMemoryBudgetAndServesASmallOne) {
 }
 
 TEST_F(ApiTest, ReadTimeoutAfterTheFirstByteDoesNotEndTheDownload) {
-  const std::string expected = add_call(TestCall(), kMinute);
-  run_on_loop([&] { store.blocks_to_time_out_once = {1, 5, 6}; });
+  const std::string expected = add_call(TestCall(), 22 * kMinute);
+  run_on_loop([&] { store.blocks_to_time_out_once = {1, 260, 261}; });
   const size_t block_count = store.blocks.size();
   EXPECT_TRUE(download_dump(make_client()).value() == expected);
   EXPECT_EQ(store.read_count, block_count + 3);
