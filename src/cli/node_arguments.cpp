@@ -64,8 +64,17 @@ void NodeArguments::add_node_options() {
       .add_option("--credentials", options_.credentials_directory,
                   "Output directory of `callcap issue-certificate`")
       ->type_name("DIR");
-  command_.add_option("--data-directory", options_.data_directory, "Directory for all of the node's data")
+  command_.add_option("--data-directory", options_.data_directory, "Directory for the node's data")
       ->type_name("DIR");
+  command_
+      .add_option("--store-directory", options_.store_directories,
+                  "Directory for the chunks on one disk; repeat it for each (default: --data-directory)")
+      ->type_name("DIR")
+      ->allow_extra_args(false);
+  add_size_option(command_, "--repair-rate", options_.repair_rate,
+                  "Bytes per second that each disk may receive to rebuild chunks (default: 32MiB in all, or "
+                  "192MiB per --store-directory without the sniffer role)")
+      ->default_str("");
   add_list_option(command_, "--etcd", etcd_urls_, "URL", "Client URLs of the etcd members");
   command_.add_flag("--standalone", options_.is_standalone,
                     "Run as the only node, without etcd or redundancy");

@@ -26,6 +26,7 @@
 #include "node/node_environment.h"
 #include "node/node_identity.h"
 #include "node/node_roles.h"
+#include "node/store_directories.h"
 #include "object_store/s3_location.h"
 #include "object_store/s3_store.h"
 #include "runtime/blocking_wait.h"
@@ -81,7 +82,7 @@ class Node {
   Node(const NodeOptions& options, NodeCredentials credentials, const InjectedCapture& capture)
       : options_(options),
         credentials_(std::move(credentials)),
-        loop_(options.clock_offset),
+        loop_(options.clock_offset, get_disk_thread_count(options)),
         packet_source_(capture.source),
         injected_addresses_(capture.addresses) {}
   ~Node() {
@@ -93,6 +94,7 @@ class Node {
   Status open_resources() {
     ASSIGN_OR_RETURN(disk_, open_posix_disk(options_.data_directory));
     ASSIGN_OR_RETURN(is_directory_used_, check_identity(*disk_, options_, cluster_id_));
+    store_directories_.emplace(options_, *disk_);
     ASSIGN_OR_RETURN(listener_,
                      open_tls_network(loop_, options_.rpc_endpoint, credentials_.files, options_.name));
     if (options_.hep_endpoint) {
@@ -206,6 +208,7 @@ class Node {
     if (options_.is_index) serve_certificate_renewals(*context_, options_.credentials_directory);
     RoleResources resources{packet_source_.get(), options_.sniffer, options_.is_store, index_store_.get(),
                             [this](pb::NodeStatus& status) { report_process_status(status); }};
+    resources.store_options = store_directories_->get_store_options();
     resources.resident_mark = resident_mark_.get();
     resources.sniffer_options.get_process_cpu_time = get_process_cpu_time;
     resources.sniffer_options.process_start_time = start_time_;
@@ -247,7 +250,7 @@ class Node {
     node.set_cluster_id(cluster_id_);
     node.set_object_store(object_store_name_);
     *node.mutable_retention() = get_configured_retention(options_);
-    ASSIGN_OR_RETURN(const DiskSpace space, disk_->get_space());
+    ASSIGN_OR_RETURN(const DiskSpace space, store_directories_->get_space());
     set_disk_space(node, registration_, space);
     if (!options_.is_sniffer) return node;
     ASSIGN_OR_RETURN(const auto scope,
@@ -345,6 +348,7 @@ class Node {
   EpollLoop loop_;
   const Timestamp start_time_ = loop_.get_monotonic_time();
   std::unique_ptr<Disk> disk_;
+  std::optional<StoreDirectories> store_directories_;
   ListeningNetwork listener_;
   std::unique_ptr<HepListener> hep_listener_;
   std::shared_ptr<PacketSource> packet_source_;

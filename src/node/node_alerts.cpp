@@ -51,7 +51,7 @@ void raise_node_alerts(const NodeContext& context, pb::NodeStatus& status) {
   check_addresses(node, *view, status);
   check_retention(node, *view, status);
   if (node.free_disk_sixteenths() <= kAlmostFullSixteenths)
-    raise_alert(status, "disk_almost_full", "under 1/8 of the data directory's disk is free");
+    raise_alert(status, "disk_almost_full", "under 1/8 of the node's disk space is free");
 }
 
 }  // namespace callcap

@@ -5,6 +5,7 @@
 #include "capture/network_namespace.h"
 #include "cluster/credentials.h"
 #include "node/machine.h"
+#include "node/store_directories.h"
 #include "runtime/tls_handshake.h"
 
 namespace callcap {
@@ -33,6 +34,7 @@ Status check_hep_address(const IpAddress& address, const KernelSourceOptions& ca
 
 Status check_node_environment(const NodeOptions& options) {
   RETURN_IF_ERROR(check_data_directory(options.data_directory));
+  RETURN_IF_ERROR(check_store_directories(options));
   ASSIGN_OR_RETURN(const NodeCredentials credentials, load_node_credentials(options.credentials_directory));
   RETURN_IF_ERROR(add_context(verify_tls_files(credentials.files),
                               "--credentials needs new files from `callcap issue-certificate`"));

@@ -62,7 +62,7 @@ Task<> NodeRoles::start_storage_roles(RoleResources resources) {
   co_await wait_for_confirmed_time();
   if (resources.index_store) co_await start_index_role(*resources.index_store, resources.resident_mark);
   if (!resources.is_store) co_return;
-  start_role(make_store_role(context_, *index_client_));
+  start_role(make_store_role(context_, *index_client_, resources.store_options));
   if (context_.object_store) start_role(make_segment_migrator(context_, *index_client_));
   register_rpc(context_.network, kKeepBlock,
                [this](pb::BlockLocation location) { return store_client_->keep_block(std::move(location)); });

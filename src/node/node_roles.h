@@ -4,6 +4,7 @@
 #include "index/index_role.h"
 #include "node/access_policy.h"
 #include "sniffer/sniffer_role.h"
+#include "store/store_options.h"
 
 namespace callcap {
 
@@ -16,6 +17,7 @@ struct RoleResources {
   // Adds the metrics and alerts of the process itself.
   std::function<void(pb::NodeStatus&)> report_process_status = [](pb::NodeStatus& /*status*/) {};
   Timestamp* resident_mark = nullptr;  // See index/resident_mark.h.
+  StoreOptions store_options;
 };
 
 // The running roles and clients of one node, real or simulated. Create it on the event loop, and destroy it

@@ -27,7 +27,7 @@ Timestamp read_clock(clockid_t clock) {
 
 }  // namespace
 
-EpollLoop::EpollLoop(Duration clock_offset)
+EpollLoop::EpollLoop(Duration clock_offset, size_t disk_thread_count)
     : clock_offset_(clock_offset),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
       wakeup_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
@@ -37,7 +37,7 @@ EpollLoop::EpollLoop(Duration clock_offset)
              std::make_unique<ThreadPool>("rings", 1),
              std::make_unique<ThreadPool>("log", 8),
              std::make_unique<ThreadPool>("compute", std::clamp<size_t>(get_cpu_count(), 2, 8), 5),
-             std::make_unique<ThreadPool>("disk", 8),
+             std::make_unique<ThreadPool>("disk", disk_thread_count),
              std::make_unique<ThreadPool>("index", 4),
              std::make_unique<ThreadPool>("query", 16),
              std::make_unique<ThreadPool>("control", 3)} {

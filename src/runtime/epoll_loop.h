@@ -18,7 +18,7 @@ class EpollLoop : public EventLoop {
   using EventHandler = std::function<void(uint32_t events)>;
 
   // `clock_offset` is added to both clocks.
-  explicit EpollLoop(Duration clock_offset = 0);
+  explicit EpollLoop(Duration clock_offset = 0, size_t disk_thread_count = 8);
 
   Timestamp get_monotonic_time() const override;
   uint64_t get_monotonic_clock_id() override;

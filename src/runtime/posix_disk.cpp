@@ -190,4 +190,8 @@ StatusOr<std::unique_ptr<Disk>> open_posix_disk(const Path& directory) {
   return std::make_unique<PosixDisk>(root, std::move(lock));
 }
 
+std::unique_ptr<Disk> make_unlocked_posix_disk(const Path& directory) {
+  return std::make_unique<PosixDisk>(std::filesystem::absolute(directory), FileDescriptor());
+}
+
 }  // namespace callcap

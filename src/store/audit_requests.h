@@ -23,7 +23,7 @@ std::vector<std::string> list_successors(const ClusterView& view, const std::str
 
 // Asks for an early audit of a segment whose chunks or entry have changed.
 void request_segment_audit(NodeContext& context, uint64_t segment_id);
-// Tells the auditor of a new segment, so that it is included when one of its holders restarts.
+// Has the auditor read a new or changed entry in its next audit, such as that for the restart of a holder.
 Task<Status> announce_segment(NodeContext& context, uint64_t segment_id);
 // Asks all auditors to check the chunks of `nodes`.
 Task<> request_node_audits(NodeContext& context, std::vector<std::string> nodes);

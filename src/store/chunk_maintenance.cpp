@@ -34,35 +34,39 @@ std::vector<SharedChunk> select_chunks(const ChunkStore& chunks, Predicate is_se
   return selected;
 }
 
-Task<> remove_or_warn(ChunkStore& chunks, SharedChunk chunk) {
-  const Status status = co_await chunks.remove_chunk(chunk);
+// A stalled disk must not delay the removal of the other disks' chunks, so its chunks wait.
+Task<> remove_or_warn(NodeContext& context, ChunkStore& chunks, SharedChunk chunk) {
+  if (!chunk->disk->check_write_progress().ok()) co_return;
+  const Future<Status> removal = start_task(context.loop, chunks.remove_chunk(chunk));
+  if (!co_await removal.wait_until_ready(kCheckTimeout)) co_return;
+  const Status& status = removal.get_value();
   if (!status.ok()) spdlog::warn("cannot remove {}: {}", get_chunk_path(chunk->name), get_message(status));
 }
 
-Task<> verify_suspect_chunks(NodeContext& context, ChunkStore& chunks) {
+Task<> verify_suspect_chunks(NodeContext& context, ChunkStore& chunks, ChunkDisk& disk) {
   while (true) {
-    const ChunkId id = co_await chunks.take_suspect_chunk();
+    const ChunkId id = co_await chunks.take_suspect_chunk(disk);
     if (co_await chunks.verify_chunk(id, kMaxScrubBytesPerSecond))
       request_segment_audit(context, id.segment_id);
   }
 }
 
-Task<> probe_disk_continuously(NodeContext& context, ChunkStore& chunks) {
+Task<> probe_disk_continuously(NodeContext& context, ChunkStore& chunks, ChunkDisk& disk) {
   while (true) {
     co_await sleep_for(context.loop, kDiskProbeInterval);
-    co_await chunks.probe_disk();
+    co_await chunks.probe_disk(disk);
   }
 }
 
-Task<> scrub_chunks(NodeContext& context, ChunkStore& chunks) {
+Task<> scrub_chunks(NodeContext& context, ChunkStore& chunks, ChunkDisk& disk) {
   const uint64_t pass_seconds = std::clamp(context.retention / 2, kSecond, kMaxScrubPassDuration) / kSecond;
   while (true) {
-    const std::vector<SharedChunk> pass = select_chunks(chunks, [](const auto&) { return true; });
+    const std::vector<SharedChunk> pass = chunks.list_chunks(disk);
     // A random first chunk gives all chunks the same chance on a node that restarts during every pass.
     const uint32_t first_index = context.loop.generate_random();
     for (size_t step = 0; step < pass.size(); ++step) {
-      const uint64_t rate = std::clamp(chunks.get_stored_size() / pass_seconds, kMinScrubBytesPerSecond,
-                                       kMaxScrubBytesPerSecond);
+      const uint64_t rate =
+          std::clamp(disk.stored_size / pass_seconds, kMinScrubBytesPerSecond, kMaxScrubBytesPerSecond);
       const ChunkId id = pass[(first_index + step) % pass.size()]->name.id;
       if (co_await chunks.verify_chunk(id, rate)) request_segment_audit(context, id.segment_id);
     }
@@ -99,7 +103,7 @@ Task<> remove_expired_chunks(NodeContext& context, Catalog& catalog, ChunkStore&
       const auto& [id, retention_start, retention_limit] = chunk->name;
       const bool is_past_own_limit =
           retention_limit > 0 && context.clock.subtract_elapsed_time(retention_limit) >= retention_start;
-      if (retention_start <= limit || is_past_own_limit) co_await remove_or_warn(chunks, chunk);
+      if (retention_start <= limit || is_past_own_limit) co_await remove_or_warn(context, chunks, chunk);
     }
   }
 }
@@ -144,7 +148,7 @@ Task<> remove_orphan_chunks(NodeContext& context, Catalog& catalog, ChunkStore& 
       const StatusOr<SegmentEntry> entry = co_await get_segment(catalog, chunk->name.id.segment_id);
       if (entry.ok()) {
         if (co_await is_orphan(context, entry->segment, chunks, chunk) && is_unreferenced(*chunk))
-          co_await remove_or_warn(chunks, chunk);
+          co_await remove_or_warn(context, chunks, chunk);
       } else if (absl::IsNotFound(entry.status()) && !context.is_decommissioned() &&
                  !is_retention_over(context, chunk->name.retention_start, chunk->name.retention_limit)) {
         co_await rebuild_catalog_entry(context, catalog, chunk->name);
@@ -157,9 +161,11 @@ Task<> remove_orphan_chunks(NodeContext& context, Catalog& catalog, ChunkStore& 
 }  // namespace
 
 void start_chunk_maintenance(NodeContext& context, Catalog& catalog, ChunkStore& chunks) {
-  context.loop.spawn_task(verify_suspect_chunks(context, chunks));
-  context.loop.spawn_task(probe_disk_continuously(context, chunks));
-  context.loop.spawn_task(scrub_chunks(context, chunks));
+  for (ChunkDisk& disk : chunks.get_disks()) {
+    context.loop.spawn_task(verify_suspect_chunks(context, chunks, disk));
+    context.loop.spawn_task(probe_disk_continuously(context, chunks, disk));
+    context.loop.spawn_task(scrub_chunks(context, chunks, disk));
+  }
   context.loop.spawn_task(remove_expired_chunks(context, catalog, chunks));
   context.loop.spawn_task(remove_orphan_chunks(context, catalog, chunks));
   context.loop.spawn_task(preserve_keep_markers(context, catalog, chunks));

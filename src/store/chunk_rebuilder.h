@@ -4,15 +4,16 @@
 
 namespace callcap {
 
-// Rebuilds chunks on this node's disk from the other holders, one at a time and at a limited rate. Used on
-// the event loop only.
+// Rebuilds chunks on this node from the other holders. Each disk rebuilds one at a time, at a limited rate
+// and behind its appends. Used on the event loop only.
 class ChunkRebuilder {
  public:
-  ChunkRebuilder(NodeContext& context, ChunkStore& chunks)
-      : context_(context), chunks_(chunks), finished_(context.loop) {}
+  // `bytes_per_second` is as StoreOptions::repair_rate.
+  ChunkRebuilder(NodeContext& context, ChunkStore& chunks, uint64_t bytes_per_second)
+      : context_(context), chunks_(chunks), bytes_per_second_(bytes_per_second), finished_(context.loop) {}
 
   // Removes the partial output of an earlier process.
-  Task<> remove_temporary_file();
+  Task<> remove_temporary_file(ChunkDisk& disk);
   // Returns once the chunk is durable, or ResourceExhausted at once if too many rebuilds are queued.
   Task<Status> rebuild_chunk(pb::RebuildChunkRequest request);
 
@@ -20,13 +21,20 @@ class ChunkRebuilder {
   uint64_t get_received_size() const { return received_size_; }
 
  private:
-  Task<Status> write_chunk(std::shared_ptr<const pb::Segment> segment, size_t index);
+  struct Queue {
+    uint64_t accepted_count = 0;
+    uint64_t finished_count = 0;
+
+    size_t get_length() const { return accepted_count - finished_count; }
+  };
+
+  Task<Status> write_chunk(ChunkDisk& disk, std::shared_ptr<const pb::Segment> segment, size_t index);
 
   NodeContext& context_;
   ChunkStore& chunks_;
+  const uint64_t bytes_per_second_;
+  std::map<const ChunkDisk*, Queue> queues_;
   Condition finished_;
-  uint64_t accepted_count_ = 0;
-  uint64_t finished_count_ = 0;
   uint64_t rebuilt_chunk_count_ = 0;
   uint64_t received_size_ = 0;
 };

@@ -2,107 +2,129 @@
 
 #include <spdlog/spdlog.h>
 
+#include <cmath>
 #include <ranges>
 
+#include "base/hash.h"
+#include "store/chunk_file.h"
 #include "store/schedule.h"
 
 namespace callcap {
 namespace {
 
-constexpr size_t kMaxPendingReadCount = 4096;
+constexpr size_t kMaxPendingReadCount = 4096;  // Per disk.
 constexpr size_t kMaxAppendFileCount = 512;
 constexpr Duration kAppendFileTimeout = 20 * kSecond;
-constexpr Duration kStalledWriteDuration = 10 * kSecond;
-constexpr char kProbePath[] = "cluster/disk-probe";
 constexpr size_t kVerifyReadSize = size_t{4} << 20;
-constexpr uint64_t kReservedDiskDivisor = 32;
 constexpr uint64_t kUnknownSize = std::numeric_limits<uint64_t>::max();
 
-struct VerifiedPieces {
-  SharedBytes bytes;
-  uint64_t last_piece_offset = 0;
-};
-
-StatusOr<VerifiedPieces> read_verified_pieces(File& file, const ChunkId& id, uint64_t stripe_offset,
-                                              size_t size) {
-  ASSIGN_OR_RETURN(SharedBytes bytes,
-                   file.read_at(stripe_offset, std::clamp(size, kPieceHeaderSize, kMaxPieceSize)));
-  if (const size_t first_size = get_framed_piece_size(bytes.get_view()); first_size > bytes.size()) {
-    ASSIGN_OR_RETURN(bytes, file.read_at(stripe_offset, first_size));
-  }
-  const ValidPrefix prefix = find_valid_prefix(id, stripe_offset, bytes.get_view());
-  if (prefix.size == 0)
-    return absl::OutOfRangeError(fmt::format("no valid piece at offset {}", stripe_offset));
-  return VerifiedPieces{bytes.get_subrange(0, prefix.size), prefix.last_piece_offset};
+StatusOr<std::shared_ptr<File>> open_chunk(const ChunkDisk& disk, const ChunkName& name) {
+  return disk.get_files().open_file(get_chunk_path(name), Disk::OpenMode::kExisting);
 }
 
-// Returns the end of the last valid piece to which the header of the damaged piece at `offset` leads, or 0.
-uint64_t find_end_after_damage(File& file, const ChunkId& id, uint64_t offset) {
-  std::vector<uint64_t> offsets;
-  while (true) {
-    const StatusOr<SharedBytes> header = file.read_at(offset, kPieceHeaderSize);
-    const size_t size = header.ok() ? get_framed_piece_size(header->get_view()) : 0;
-    if (size == 0) break;
-    offsets.push_back(std::exchange(offset, offset + size));
-  }
-  for (const uint64_t start : std::views::reverse(offsets)) {
-    if (const auto pieces = read_verified_pieces(file, id, start, 0); pieces.ok())
-      return start + pieces->bytes.size();
-  }
-  return 0;
+Task<StatusOr<uint64_t>> read_file_size(ChunkDisk& disk, ChunkName name) {
+  return disk.run_job([&disk, name]() -> StatusOr<uint64_t> {
+    ASSIGN_OR_RETURN(const std::shared_ptr<File> file, open_chunk(disk, name));
+    return file->get_size();
+  });
 }
 
-// Opens `file` if it is null.
-Status write_pages(Disk& disk, const ChunkName& name, std::shared_ptr<File>& file, uint64_t stripe_offset,
-                   ByteView pages) {
-  if (!file) {
-    const auto mode = stripe_offset == 0 ? Disk::OpenMode::kCreateIfMissing : Disk::OpenMode::kExisting;
-    ASSIGN_OR_RETURN(file, disk.open_file(get_chunk_path(name), mode));
-  }
-  RETURN_IF_ERROR(file->write_at(stripe_offset - stripe_offset % kDiskAlignment, pages));
-  return file->sync_data();
+Task<Status> remove_file(ChunkDisk& disk, std::string path) {
+  return disk.run_job([&disk, path] { return disk.get_files().remove_file(path); });
 }
 
-StatusOr<std::shared_ptr<File>> open_chunk(Disk& disk, const ChunkName& name) {
-  return disk.open_file(get_chunk_path(name), Disk::OpenMode::kExisting);
+// The least of these exponential variates selects a disk in proportion to its weight. An empty disk has twice
+// the weight of a full one.
+double draw_disk(const ChunkDisk& disk, const ChunkId& id) {
+  const uint64_t hash = hash_text(disk.get_name(), hash_integer(id.segment_id, id.index));
+  return -std::log(std::ldexp((hash >> 11) + 1, -53)) /
+         (1.0 + disk.get_space().total_bytes + disk.get_space().free_bytes);
 }
 
 }  // namespace
 
-Task<Status> ChunkStore::load_inventory() {
-  CO_ASSIGN_OR_RETURN(const std::vector<std::string> file_names,
-                      co_await run_in_worker(context_.loop, WorkerPool::kDisk,
-                                             [&] { return context_.disk.list_files(kChunkDirectory); }));
-  for (const std::string& file_name : file_names) {
-    if (const std::optional<ChunkName> name = parse_chunk_name(file_name)) add_chunk(*name, std::nullopt);
+ChunkStore::ChunkStore(NodeContext& context, const std::vector<StoreDirectory>& directories)
+    : context_(context), suspects_changed_(context.loop) {
+  const bool uses_data_directory =
+      directories.empty() || std::ranges::count(directories, &context.disk, &StoreDirectory::disk) > 0;
+  disks_.emplace_back(
+      context.loop, StoreDirectory{"data directory", &context.disk},
+      uses_data_directory ? ChunkDisk::Use::kDataDirectory : ChunkDisk::Use::kReadOnlyDataDirectory);
+  for (const StoreDirectory& directory : directories) {
+    if (directory.disk != &context.disk)
+      disks_.emplace_back(context.loop, directory, ChunkDisk::Use::kStoreDirectory);
   }
-  co_await refresh_disk_space();
+}
+
+Task<bool> ChunkStore::load_disk(ChunkDisk& disk) {
+  StatusOr<std::string> id = co_await disk.read_label(context_.name);
+  if (id.ok() && id == disk.get_loaded_id()) co_return false;
+  // A lack of file descriptors or memory says nothing about a loaded disk.
+  if (absl::IsResourceExhausted(id.status()) && disk.get_loaded_id().ok()) co_return false;
+  for (const ChunkDisk& other : disks_) {
+    if (id.ok() && other.get_loaded_id() == id)
+      id = absl::FailedPreconditionError("it is the same disk as " + other.get_name());
+  }
+  const bool had_chunks = disk.chunk_count > 0;
+  for (const std::shared_ptr<Chunk>& chunk : list_chunks(disk)) forget_chunk(chunk->name.id);
+  disk.set_loaded_id(id);
+  if (!id.ok()) co_return had_chunks;
+  const Status status = co_await list_chunk_files(disk);
+  if (!status.ok()) disk.set_loaded_id(status);
+  co_await disk.refresh_space();
+  co_return had_chunks || status.ok();
+}
+
+Task<Status> ChunkStore::list_chunk_files(ChunkDisk& disk) {
+  CO_ASSIGN_OR_RETURN(const std::vector<std::string> file_names,
+                      co_await disk.run_job([&] { return disk.get_files().list_files(kChunkDirectory); }));
+  for (const std::string& file_name : file_names) {
+    const std::optional<ChunkName> name = parse_chunk_name(file_name);
+    if (!name) continue;
+    if (inventory_.contains(name->id)) {
+      co_await resolve_duplicate(disk, *name);
+    } else {
+      add_chunk(*name, disk, std::nullopt);
+    }
+  }
   co_return absl::OkStatus();
 }
 
-Task<> ChunkStore::verify_recent_chunks() {
+// A chunk may have been rebuilt on another disk while this one was away. The longer file stays.
+Task<> ChunkStore::resolve_duplicate(ChunkDisk& disk, ChunkName name) {
+  const std::shared_ptr<Chunk> existing = find_chunk(name.id);
+  if (existing->disk == &disk) co_return;
+  const StatusOr<uint64_t> size = co_await read_file_size(disk, name);
+  const StatusOr<uint64_t> existing_size = co_await read_file_size(*existing->disk, existing->name);
+  if (!size.ok() || find_chunk(name.id) != existing || existing->is_busy) co_return;
+  const bool keeps_existing = existing_size.ok() && !existing->has_read_error &&
+                              round_up(*existing_size, kDiskAlignment) >= round_up(*size, kDiskAlignment);
+  if (!keeps_existing) add_chunk(name, disk, std::nullopt);
+  (co_await remove_file(keeps_existing ? disk : *existing->disk,
+                        get_chunk_path(keeps_existing ? name : existing->name)))
+      .IgnoreError();
+}
+
+Task<> ChunkStore::verify_recent_chunks(ChunkDisk& disk) {
+  const std::vector<std::shared_ptr<Chunk>> chunks = list_chunks(disk);
   Timestamp newest_time = 0;
-  for (const auto& [id, chunk] : inventory_) {
+  for (const std::shared_ptr<Chunk>& chunk : chunks) {
     const Timestamp time = chunk->name.retention_start;
     if (time != kMaxTimestamp) newest_time = std::max(newest_time, time);
   }
   const TimeRange open_range = {newest_time - 2 * get_segment_duration(context_.retention), newest_time + 1};
-  for (const auto& [id, chunk] : Inventory(inventory_)) {
+  for (const std::shared_ptr<Chunk>& chunk : chunks) {
     if (open_range.contains(chunk->name.retention_start) && !chunk->is_exact)
-      co_await verify_chunk(id, kMaxScrubBytesPerSecond);
+      co_await verify_chunk(chunk->name.id, kMaxScrubBytesPerSecond);
   }
 }
 
-Task<> ChunkStore::load_file_sizes() {
-  for (const auto& [id, chunk] : Inventory(inventory_)) {
-    const StatusOr<uint64_t> size =
-        co_await run_in_worker(context_.loop, WorkerPool::kDisk, [&]() -> StatusOr<uint64_t> {
-          ASSIGN_OR_RETURN(const std::shared_ptr<File> file, open_chunk(context_.disk, chunk->name));
-          return file->get_size();
-        });
-    if (find_chunk(id) != chunk) continue;
+Task<> ChunkStore::load_file_sizes(ChunkDisk& disk) {
+  for (const std::shared_ptr<Chunk>& chunk : list_chunks(disk)) {
+    const StatusOr<uint64_t> size = co_await read_file_size(disk, chunk->name);
+    if (find_chunk(chunk->name.id) != chunk) continue;
     if (!size.ok()) {
-      mark_suspect(id);
+      mark_suspect(chunk->name.id);
       continue;
     }
     set_file_size(*chunk, std::max(chunk->file_size, *size));
@@ -110,28 +132,47 @@ Task<> ChunkStore::load_file_sizes() {
   }
 }
 
+StatusOr<ChunkDisk*> ChunkStore::choose_disk(const ChunkId& id, uint64_t size,
+                                             const std::function<size_t(const ChunkDisk&)>& get_load) {
+  const std::shared_ptr<Chunk> existing = find_chunk(id);
+  const auto get_rank = [&](const ChunkDisk& disk) {
+    const DiskSpace& space = disk.get_space();
+    const bool has_intact_pieces = existing && existing->disk == &disk && !existing->has_read_error;
+    return std::tuple(!disk.check_free_space(size).ok(), !disk.is_responsive(),
+                      space.free_bytes < space.total_bytes / 16, get_load ? get_load(disk) : 0,
+                      !has_intact_pieces, draw_disk(disk, id));
+  };
+  ChunkDisk* best = nullptr;
+  for (ChunkDisk& disk : disks_) {
+    if (disk.accepts_chunks() && (!best || get_rank(disk) < get_rank(*best))) best = &disk;
+  }
+  if (!best) return absl::InternalError("no store directory is usable");
+  RETURN_IF_ERROR(best->check_free_space(size));
+  return best;
+}
+
 Task<Status> ChunkStore::append_piece(pb::AppendPieceRequest request, SharedBytes pages) {
-  CO_RETURN_IF_ERROR(check_free_space(pages.size()));
   const ChunkName name{from_proto(request.chunk()), request.retention_start(), request.retention_limit()};
   const uint64_t offset = request.stripe_offset();
   std::shared_ptr<Chunk> chunk = find_chunk(name.id);
   if (!chunk && offset == 0) {
-    chunk = add_chunk(name, ValidPrefix{});
+    CO_ASSIGN_OR_RETURN(ChunkDisk* const disk, choose_disk(name.id, pages.size()));
+    chunk = add_chunk(name, *disk, ValidPrefix{});
     chunk->is_appendable = true;
   }
+  if (chunk) CO_RETURN_IF_ERROR(chunk->disk->check_free_space(pages.size()));
   const auto check_continuity = [&] {
     if (chunk && chunk->is_appendable && chunk->valid.size == offset) return absl::OkStatus();
     return absl::FailedPreconditionError(
         fmt::format("{} is closed or does not end at offset {}", get_chunk_path(name), offset));
   };
   CO_RETURN_IF_ERROR(check_continuity());
-  // A backlog can exceed the reserve between two measurements.
-  disk_space_.free_bytes -= pages.size();
+  chunk->disk->consume_space(pages.size());
   auto cached = append_files_.extract(name.id);
   std::shared_ptr<File> file = cached ? std::move(cached.mapped().file) : nullptr;
   CO_RETURN_IF_ERROR(co_await modify_file(
-      *chunk, [&] { return write_pages(context_.disk, name, file, offset, pages.get_view()); }));
-  if (append_files_.size() < kMaxAppendFileCount)
+      *chunk, [&] { return write_pages(chunk->disk->get_files(), name, file, offset, pages.get_view()); }));
+  if (append_files_.size() < kMaxAppendFileCount && find_chunk(name.id) == chunk)
     append_files_[name.id] = {file, context_.loop.get_monotonic_time()};
   set_file_size(*chunk, round_up(request.stripe_end(), kDiskAlignment));
   CO_RETURN_IF_ERROR(check_continuity());
@@ -148,7 +189,8 @@ Task<Status> ChunkStore::append_piece(pb::AppendPieceRequest request, SharedByte
   co_return absl::OkStatus();
 }
 
-Task<Status> ChunkStore::install_chunk(ChunkName name, std::string path, ValidPrefix content) {
+Task<Status> ChunkStore::install_chunk(ChunkName name, ChunkDisk& disk, std::string path,
+                                       ValidPrefix content) {
   const auto is_existing_longer = [&] {
     const std::shared_ptr<Chunk> existing = find_chunk(name.id);
     return existing && existing->valid.size > content.size;
@@ -157,32 +199,33 @@ Task<Status> ChunkStore::install_chunk(ChunkName name, std::string path, ValidPr
   if (is_existing_longer()) {
     // The catalog is about to name this node, so the chunk is no orphan any longer.
     find_chunk(name.id)->last_reference = context_.clock.get_time();
-    co_return co_await run_in_worker(context_.loop, WorkerPool::kDisk,
-                                     [&] { return context_.disk.remove_file(path); });
+    co_return co_await remove_file(disk, path);
   }
   std::shared_ptr<Chunk> previous = find_chunk(name.id);
-  if (!previous) previous = add_chunk(name, ValidPrefix{});
-  CO_RETURN_IF_ERROR(
-      co_await modify_file(*previous, [&] { return context_.disk.rename_file(path, get_chunk_path(name)); }));
-  append_files_.erase(name.id);
-  set_file_size(*previous, 0);
-  set_file_size(*add_chunk(name, content), content.size);
+  if (previous && previous->disk != &disk) {
+    // The other disk may have failed. If its file stays, the next start removes one of the two.
+    CO_RETURN_IF_ERROR(co_await disk.run_write_job(
+        [&] { return disk.get_files().rename_file(path, get_chunk_path(name)); }));
+    start_task(context_.loop, remove_file(*previous->disk, get_chunk_path(previous->name)));
+  } else {
+    if (!previous) previous = add_chunk(name, disk, ValidPrefix{});
+    CO_RETURN_IF_ERROR(co_await modify_file(
+        *previous, [&] { return disk.get_files().rename_file(path, get_chunk_path(name)); }));
+  }
+  set_file_size(*add_chunk(name, disk, content), content.size);
   co_return absl::OkStatus();
 }
 
 Task<Status> ChunkStore::remove_chunk(std::shared_ptr<Chunk> chunk) {
   if (find_chunk(chunk->name.id) != chunk) co_return absl::OkStatus();
-  CO_RETURN_IF_ERROR(
-      co_await modify_file(*chunk, [&] { return context_.disk.remove_file(get_chunk_path(chunk->name)); }));
-  set_file_size(*chunk, 0);
-  inventory_.erase(chunk->name.id);
-  append_files_.erase(chunk->name.id);
-  suspects_.erase(chunk->name.id);
+  CO_RETURN_IF_ERROR(co_await modify_file(
+      *chunk, [&] { return chunk->disk->get_files().remove_file(get_chunk_path(chunk->name)); }));
+  if (find_chunk(chunk->name.id) == chunk) forget_chunk(chunk->name.id);
   co_return absl::OkStatus();
 }
 
 Task<StatusOr<SharedBytes>> ChunkStore::read_range(ChunkId id, uint64_t offset, size_t size) {
-  return read_chunk_file(id, WorkerPool::kQuery, [=](File& file) -> StatusOr<SharedBytes> {
+  return read_chunk_file(id, /*is_for_client=*/true, [=](File& file) -> StatusOr<SharedBytes> {
     ASSIGN_OR_RETURN(SharedBytes bytes, file.read_at(offset, std::min(size, kMaxPieceSize)));
     if (bytes.size() < size)
       return absl::DataLossError(fmt::format("file ends before offset {}", offset + size));
@@ -191,7 +234,7 @@ Task<StatusOr<SharedBytes>> ChunkStore::read_range(ChunkId id, uint64_t offset, 
 }
 
 Task<StatusOr<SharedBytes>> ChunkStore::read_pieces(ChunkId id, uint64_t stripe_offset, size_t size) {
-  return read_chunk_file(id, WorkerPool::kDisk, [=](File& file) -> StatusOr<SharedBytes> {
+  return read_chunk_file(id, /*is_for_client=*/false, [=](File& file) -> StatusOr<SharedBytes> {
     ASSIGN_OR_RETURN(const VerifiedPieces pieces, read_verified_pieces(file, id, stripe_offset, size));
     return pieces.bytes;
   });
@@ -201,8 +244,9 @@ Task<bool> ChunkStore::verify_chunk(ChunkId id, uint64_t bytes_per_second) {
   const std::shared_ptr<Chunk> chunk = find_chunk(id);
   if (!chunk || (chunk->is_exact && chunk->valid.size == 0)) co_return false;
   const Chunk expected = *chunk;
-  const StatusOr<std::shared_ptr<File>> file = co_await run_in_worker(
-      context_.loop, WorkerPool::kDisk, [&] { return open_chunk(context_.disk, expected.name); });
+  ChunkDisk& disk = *chunk->disk;
+  const StatusOr<std::shared_ptr<File>> file =
+      co_await disk.run_job([&] { return open_chunk(disk, expected.name); });
   // A lack of file descriptors or memory says nothing about the chunk.
   if (absl::IsResourceExhausted(file.status())) co_return false;
 
@@ -210,7 +254,8 @@ Task<bool> ChunkStore::verify_chunk(ChunkId id, uint64_t bytes_per_second) {
   ValidPrefix valid;
   Status status = file.status();
   while (status.ok() && valid.size < end) {
-    const StatusOr<VerifiedPieces> pieces = co_await run_in_worker(context_.loop, WorkerPool::kDisk, [&] {
+    co_await disk.yield_to_writes();
+    const StatusOr<VerifiedPieces> pieces = co_await disk.run_job([&] {
       return read_verified_pieces(**file, id, valid.size, std::min(kVerifyReadSize, end - valid.size));
     });
     status = pieces.status();
@@ -220,11 +265,10 @@ Task<bool> ChunkStore::verify_chunk(ChunkId id, uint64_t bytes_per_second) {
   }
   uint64_t written_size = expected.is_exact ? expected.valid.size : 0;
   if (!expected.is_exact && absl::IsOutOfRange(status)) {
-    written_size = co_await run_in_worker(context_.loop, WorkerPool::kDisk,
-                                          [&] { return find_end_after_damage(**file, id, valid.size); });
+    written_size = co_await disk.run_job([&] { return find_end_after_damage(**file, id, valid.size); });
   }
-  const bool is_superseded =
-      chunk->is_exact != expected.is_exact || (chunk->is_exact && chunk->valid.size <= valid.size);
+  const bool is_superseded = find_chunk(id) != chunk || chunk->is_exact != expected.is_exact ||
+                             (chunk->is_exact && chunk->valid.size <= valid.size);
   if (status.ok() || is_superseded) co_return false;
   // The size of a file includes the padding of its last page.
   const bool is_damaged = written_size > 0 || round_up(valid.size, kDiskAlignment) < expected.valid.size;
@@ -234,15 +278,17 @@ Task<bool> ChunkStore::verify_chunk(ChunkId id, uint64_t bytes_per_second) {
   }
   chunk->valid = valid;
   chunk->written_size = std::max(chunk->written_size, written_size);
+  disk.unreadable_chunk_count -= chunk->has_read_error;
   chunk->has_read_error = !absl::IsOutOfRange(status) && !absl::IsNotFound(status);
+  disk.unreadable_chunk_count += chunk->has_read_error;
   chunk->is_exact = !chunk->has_read_error;
   chunk->is_appendable = false;
   co_return is_damaged;
 }
 
-Task<ChunkId> ChunkStore::take_suspect_chunk() {
-  co_await suspects_changed_.wait_until([this] { return !suspects_.empty(); });
-  co_return suspects_.extract(suspects_.begin()).value();
+Task<ChunkId> ChunkStore::take_suspect_chunk(ChunkDisk& disk) {
+  co_await suspects_changed_.wait_until([&] { return !disk.suspect_ids.empty(); });
+  co_return disk.suspect_ids.extract(disk.suspect_ids.begin()).value();
 }
 
 pb::ChunkState ChunkStore::check_chunk(const pb::CheckChunksRequest::Query& query) {
@@ -269,39 +315,18 @@ void ChunkStore::close_idle_files() {
   std::erase_if(append_files_, [&](const auto& entry) { return entry.second.last_append_time < threshold; });
 }
 
-Task<> ChunkStore::refresh_disk_space() {
-  const StatusOr<DiskSpace> space =
-      co_await run_in_worker(context_.loop, WorkerPool::kDisk, [&] { return context_.disk.get_space(); });
-  if (space.ok()) disk_space_ = *space;
-}
-
-Status ChunkStore::check_free_space(uint64_t size) const {
-  const uint64_t reserved_size = disk_space_.total_bytes / kReservedDiskDivisor;
-  if (disk_space_.free_bytes >= reserved_size + size) return absl::OkStatus();
-  return absl::ResourceExhaustedError(
-      fmt::format("disk is full: {} MiB are free, and {} MiB are reserved for the capture log and the index",
-                  disk_space_.free_bytes >> 20, reserved_size >> 20));
-}
-
-Task<> ChunkStore::probe_disk() {
-  if (!write_status_.ok()) {
-    const Status status = co_await run_in_worker(context_.loop, WorkerPool::kDisk, [&]() -> Status {
-      const auto file = context_.disk.open_file(kProbePath, Disk::OpenMode::kCreateIfMissing);
-      RETURN_IF_ERROR(file.status());
-      RETURN_IF_ERROR(context_.disk.remove_file(kProbePath));
-      RETURN_IF_ERROR((*file)->write_at(0, as_bytes(std::string_view("probe"))));
-      return (*file)->sync_data();
-    });
-    if (status.ok()) write_status_ = status;
-  }
+Task<> ChunkStore::probe_disk(ChunkDisk& disk) {
+  co_await disk.probe_writes();
   // Continues as long as each chunk differs from its known state, as all do when the disk fails or returns.
-  for (size_t count = inventory_.size(); count > 0 && !inventory_.empty(); --count) {
-    const auto next = inventory_.upper_bound(last_probed_id_);
-    const std::shared_ptr<Chunk> chunk = (next == inventory_.end() ? inventory_.begin() : next)->second;
-    last_probed_id_ = chunk->name.id;
+  for (size_t count = disk.chunk_count; count > 0 && disk.chunk_count > 0; --count) {
+    const auto is_on_disk = [&](const auto& entry) { return entry.second->disk == &disk; };
+    auto next = std::find_if(inventory_.upper_bound(disk.last_probed_id), inventory_.end(), is_on_disk);
+    if (next == inventory_.end()) next = std::ranges::find_if(inventory_, is_on_disk);
+    const std::shared_ptr<Chunk> chunk = next->second;
+    disk.last_probed_id = chunk->name.id;
     if (chunk->valid.size == 0 && !chunk->has_read_error) continue;
-    const Status status = co_await run_in_worker(context_.loop, WorkerPool::kDisk, [&]() -> Status {
-      ASSIGN_OR_RETURN(const std::shared_ptr<File> file, open_chunk(context_.disk, chunk->name));
+    const Status status = co_await disk.run_job([&]() -> Status {
+      ASSIGN_OR_RETURN(const std::shared_ptr<File> file, open_chunk(disk, chunk->name));
       return file->read_at(0, kPieceHeaderSize).status();
     });
     if (absl::IsResourceExhausted(status) || status.ok() != chunk->has_read_error) co_return;
@@ -309,20 +334,38 @@ Task<> ChunkStore::probe_disk() {
   }
 }
 
-Status ChunkStore::check_disk_errors() const {
-  RETURN_IF_ERROR(add_context(write_status_, "cannot write"));
-  const auto count = std::ranges::count_if(std::views::values(inventory_), &Chunk::has_read_error);
-  return count == 0
-             ? absl::OkStatus()
-             : absl::DataLossError(fmt::format("{} chunk files give read errors; check the disk", count));
+std::vector<std::shared_ptr<ChunkStore::Chunk>> ChunkStore::list_chunks(const ChunkDisk& disk) const {
+  std::vector<std::shared_ptr<Chunk>> chunks;
+  for (auto entry = inventory_.begin(); chunks.size() < disk.chunk_count; ++entry) {
+    if (entry->second->disk == &disk) chunks.push_back(entry->second);
+  }
+  return chunks;
 }
 
-Status ChunkStore::check_write_progress() const {
-  if (pending_write_starts_.empty()) return absl::OkStatus();
-  const Duration age = context_.loop.get_monotonic_time() - *pending_write_starts_.begin();
-  if (age < kStalledWriteDuration) return absl::OkStatus();
-  return absl::DeadlineExceededError(
-      fmt::format("disk is stalled: a write has been pending for {} s", age / kSecond));
+DiskSpace ChunkStore::get_disk_space() const {
+  DiskSpace sum;
+  for (const ChunkDisk& disk : disks_) {
+    if (!disk.accepts_chunks()) continue;
+    sum.total_bytes += disk.get_space().total_bytes;
+    sum.free_bytes += disk.get_space().free_bytes;
+  }
+  return sum;
+}
+
+Status ChunkStore::check_free_share(double share) const {
+  Status status;
+  for (const ChunkDisk& disk : disks_) {
+    if (!disk.accepts_chunks()) continue;
+    status = disk.check_free_space(disk.get_space().total_bytes * share);
+    if (status.ok()) break;
+  }
+  return status;
+}
+
+uint64_t ChunkStore::get_stored_size() const {
+  uint64_t size = 0;
+  for (const ChunkDisk& disk : disks_) size += disk.stored_size;
+  return size;
 }
 
 std::shared_ptr<ChunkStore::Chunk> ChunkStore::find_chunk(const ChunkId& id) const {
@@ -330,48 +373,68 @@ std::shared_ptr<ChunkStore::Chunk> ChunkStore::find_chunk(const ChunkId& id) con
   return entry == inventory_.end() ? nullptr : entry->second;
 }
 
-std::shared_ptr<ChunkStore::Chunk> ChunkStore::add_chunk(const ChunkName& name,
+std::shared_ptr<ChunkStore::Chunk> ChunkStore::add_chunk(const ChunkName& name, ChunkDisk& disk,
                                                          std::optional<ValidPrefix> content) {
+  forget_chunk(name.id);
+  ++disk.chunk_count;
   return inventory_[name.id] =
              std::make_shared<Chunk>(Chunk{.name = name,
+                                           .disk = &disk,
                                            .valid = content.value_or(ValidPrefix{.size = kUnknownSize}),
                                            .is_exact = content.has_value(),
                                            .last_reference = context_.clock.get_time()});
 }
 
+void ChunkStore::forget_chunk(const ChunkId& id) {
+  const std::shared_ptr<Chunk> chunk = find_chunk(id);
+  if (!chunk) return;
+  set_file_size(*chunk, 0);
+  // This makes a pending append fail.
+  chunk->is_appendable = false;
+  --chunk->disk->chunk_count;
+  chunk->disk->unreadable_chunk_count -= chunk->has_read_error;
+  chunk->disk->suspect_ids.erase(id);
+  append_files_.erase(id);
+  inventory_.erase(id);
+}
+
 void ChunkStore::set_file_size(Chunk& chunk, uint64_t size) {
-  stored_size_ += size - std::exchange(chunk.file_size, size);
+  if (find_chunk(chunk.name.id).get() == &chunk)
+    chunk.disk->stored_size += size - std::exchange(chunk.file_size, size);
 }
 
 void ChunkStore::mark_suspect(const ChunkId& id) {
-  if (inventory_.contains(id) && suspects_.insert(id).second) suspects_changed_.notify_all();
+  const std::shared_ptr<Chunk> chunk = find_chunk(id);
+  if (chunk && chunk->disk->suspect_ids.insert(id).second) suspects_changed_.notify_all();
 }
 
 Task<Status> ChunkStore::modify_file(Chunk& chunk, std::function<Status()> operation) {
   if (std::exchange(chunk.is_busy, true)) {
     co_return absl::FailedPreconditionError(fmt::format("{} is being modified", get_chunk_path(chunk.name)));
   }
-  const auto start = pending_write_starts_.insert(context_.loop.get_monotonic_time());
-  Status status = co_await run_in_worker(context_.loop, WorkerPool::kDisk, std::move(operation));
-  pending_write_starts_.erase(start);
+  const Status status = co_await chunk.disk->run_write_job(std::move(operation));
   chunk.is_busy = false;
   if (!status.ok()) mark_suspect(chunk.name.id);
-  if (!absl::IsResourceExhausted(status)) write_status_.Update(status);
   co_return status;
 }
 
-Task<StatusOr<SharedBytes>> ChunkStore::read_chunk_file(ChunkId id, WorkerPool pool, FileReader reader) {
+Task<StatusOr<SharedBytes>> ChunkStore::read_chunk_file(ChunkId id, bool is_for_client, FileReader reader) {
   const std::shared_ptr<Chunk> chunk = find_chunk(id);
   if (!chunk) co_return absl::NotFoundError(fmt::format("chunk {} is absent", id.index));
-  if (pending_read_count_ == kMaxPendingReadCount) {
-    co_return absl::ResourceExhaustedError(fmt::format("{} chunk reads are pending", pending_read_count_));
+  ChunkDisk& disk = *chunk->disk;
+  if (disk.pending_read_count == kMaxPendingReadCount) {
+    co_return absl::ResourceExhaustedError(
+        fmt::format("{} chunk reads are pending", disk.pending_read_count));
   }
-  ++pending_read_count_;
-  StatusOr<SharedBytes> bytes = co_await run_in_worker(context_.loop, pool, [&]() -> StatusOr<SharedBytes> {
-    ASSIGN_OR_RETURN(const std::shared_ptr<File> file, open_chunk(context_.disk, chunk->name));
+  ++disk.pending_read_count;
+  const auto read_file = [&]() -> StatusOr<SharedBytes> {
+    ASSIGN_OR_RETURN(const std::shared_ptr<File> file, open_chunk(disk, chunk->name));
     return reader(*file);
-  });
-  --pending_read_count_;
+  };
+  if (!is_for_client) co_await disk.yield_to_writes();
+  Task<StatusOr<SharedBytes>> read = is_for_client ? disk.run_client_job(read_file) : disk.run_job(read_file);
+  StatusOr<SharedBytes> bytes = co_await read;
+  --disk.pending_read_count;
   if (bytes.ok()) co_return bytes;
   mark_suspect(id);
   co_return absl::DataLossError(

@@ -1,21 +1,22 @@
 #pragma once
 
+#include <list>
 #include <map>
-#include <set>
 
 #include "cluster/node_context.h"
-#include "runtime/synchronization.h"
+#include "store/chunk_disk.h"
 #include "store/stripe.h"
 
 namespace callcap {
 
-inline constexpr uint64_t kMaxScrubBytesPerSecond = uint64_t{32} << 20;
+inline constexpr uint64_t kMaxScrubBytesPerSecond = uint64_t{32} << 20;  // Per disk.
 
-// The chunk files on this node's disk, with an inventory in memory. Used on the event loop only.
+// The chunk files on this node's disks, with one inventory in memory. Used on the event loop only.
 class ChunkStore {
  public:
   struct Chunk {
     ChunkName name;
+    ChunkDisk* disk = nullptr;
     uint64_t file_size = 0;
     ValidPrefix valid;  // See pb::ChunkState for this and the next four fields.
     uint64_t written_size = 0;
@@ -27,23 +28,32 @@ class ChunkStore {
   };
   using Inventory = std::map<ChunkId, std::shared_ptr<Chunk>>;
 
-  explicit ChunkStore(NodeContext& context) : context_(context), suspects_changed_(context.loop) {}
+  // `directories` are as in StoreOptions.
+  explicit ChunkStore(NodeContext& context, const std::vector<StoreDirectory>& directories = {});
 
-  // Lists the chunk files. Must succeed before any other method is called.
-  Task<Status> load_inventory();
+  // The first is that of the data directory.
+  std::list<ChunkDisk>& get_disks() { return disks_; }
+  const std::list<ChunkDisk>& get_disks() const { return disks_; }
+  // Lists the chunk files of a disk that is not loaded or has been replaced, in place of its previous chunks.
+  // Returns true if it has added or removed any, or loaded the disk.
+  Task<bool> load_disk(ChunkDisk& disk);
   // Verifies the chunks that may have been open when this disk was last written. They can lack pieces without
   // being a page shorter.
-  Task<> verify_recent_chunks();
+  Task<> verify_recent_chunks(ChunkDisk& disk);
   // Reads the sizes of the listed files, which takes minutes on a full hard disk. Until then a chunk is
   // presumed complete.
-  Task<> load_file_sizes();
+  Task<> load_file_sizes(ChunkDisk& disk);
 
+  // Returns the disk for a new file of chunk `id`: if possible a responsive one, and among those with the
+  // least `get_load` the one that has the chunk, or else one drawn in proportion to its capacity.
+  StatusOr<ChunkDisk*> choose_disk(const ChunkId& id, uint64_t size,
+                                   const std::function<size_t(const ChunkDisk&)>& get_load = {});
   // Returns once `pages` are synced. Returns FailedPrecondition unless they continue the chunk's valid
   // pieces.
   Task<Status> append_piece(pb::AppendPieceRequest request, SharedBytes pages);
-  // Renames the synced file at `path`, which holds exactly `content`, over any existing chunk. Removes it
-  // instead if that chunk has more valid pieces.
-  Task<Status> install_chunk(ChunkName name, std::string path, ValidPrefix content);
+  // Renames the synced file at `path`, which holds exactly `content`, in place of any existing chunk. Removes
+  // it instead if that chunk has more valid pieces.
+  Task<Status> install_chunk(ChunkName name, ChunkDisk& disk, std::string path, ValidPrefix content);
   // Has no effect if `chunk` has been replaced.
   Task<Status> remove_chunk(std::shared_ptr<Chunk> chunk);
 
@@ -55,25 +65,22 @@ class ChunkStore {
   // revealed damage.
   Task<bool> verify_chunk(ChunkId id, uint64_t bytes_per_second);
   // Waits for a chunk that needs verification ahead of the regular scrub.
-  Task<ChunkId> take_suspect_chunk();
+  Task<ChunkId> take_suspect_chunk(ChunkDisk& disk);
   pb::ChunkState check_chunk(const pb::CheckChunksRequest::Query& query);
 
-  // The owner calls both every few seconds.
+  // The owner calls it every few seconds.
   void close_idle_files();
-  Task<> refresh_disk_space();
-  // Returns ResourceExhausted if writing `size` bytes would use the space reserved for the log and the index.
-  Status check_free_space(uint64_t size) const;
-  // Reads the start of the next chunk in rotation, because an audit's answer comes from memory.
-  Task<> probe_disk();
-  // Returns an error if chunks are unreadable, or if a write has failed and probe_disk has not written since.
-  Status check_disk_errors() const;
-  // Returns an error if a write has been pending for so long that the disk counts as stalled.
-  Status check_write_progress() const;
+  // Reads the start of the disk's next chunk in rotation, because an audit's answer comes from memory.
+  Task<> probe_disk(ChunkDisk& disk);
 
   const Inventory& get_inventory() const { return inventory_; }
-  const DiskSpace& get_disk_space() const { return disk_space_; }
-  bool is_nearly_full() const { return disk_space_.free_bytes < disk_space_.total_bytes / 16; }
-  uint64_t get_stored_size() const { return stored_size_; }
+  std::vector<std::shared_ptr<Chunk>> list_chunks(const ChunkDisk& disk) const;
+  // The sum over the disks that accept chunks.
+  DiskSpace get_disk_space() const;
+  // Returns ResourceExhausted unless a disk has this share of its capacity free beyond the reserve.
+  Status check_free_share(double share) const;
+  bool is_nearly_full() const { return get_disk_space().free_bytes < get_disk_space().total_bytes / 16; }
+  uint64_t get_stored_size() const;
   uint64_t get_appended_size() const { return appended_size_; }
   // The appended bytes, each weighted by the share of the retention period for which it is no longer stored.
   double get_early_expiry_size() const { return early_expiry_size_; }
@@ -88,24 +95,22 @@ class ChunkStore {
     Timestamp last_append_time = 0;
   };
 
+  Task<Status> list_chunk_files(ChunkDisk& disk);
+  Task<> resolve_duplicate(ChunkDisk& disk, ChunkName name);
   std::shared_ptr<Chunk> find_chunk(const ChunkId& id) const;
-  std::shared_ptr<Chunk> add_chunk(const ChunkName& name, std::optional<ValidPrefix> content);
+  std::shared_ptr<Chunk> add_chunk(const ChunkName& name, ChunkDisk& disk,
+                                   std::optional<ValidPrefix> content);
+  void forget_chunk(const ChunkId& id);
   void set_file_size(Chunk& chunk, uint64_t size);
   void mark_suspect(const ChunkId& id);
   Task<Status> modify_file(Chunk& chunk, std::function<Status()> operation);
-  Task<StatusOr<SharedBytes>> read_chunk_file(ChunkId id, WorkerPool pool, FileReader reader);
+  Task<StatusOr<SharedBytes>> read_chunk_file(ChunkId id, bool is_for_client, FileReader reader);
 
   NodeContext& context_;
+  std::list<ChunkDisk> disks_;
   Inventory inventory_;
   std::map<ChunkId, AppendFile> append_files_;
-  std::set<ChunkId> suspects_;  // A subset of the inventory.
   Condition suspects_changed_;
-  DiskSpace disk_space_;
-  ChunkId last_probed_id_;
-  Status write_status_;
-  std::multiset<Timestamp> pending_write_starts_;  // Monotonic.
-  size_t pending_read_count_ = 0;
-  uint64_t stored_size_ = 0;
   uint64_t appended_size_ = 0;
   double early_expiry_size_ = 0;
   uint64_t damaged_chunk_count_ = 0;

@@ -38,8 +38,8 @@ Task<std::vector<std::optional<pb::CheckChunksResponse>>> HolderPoller::send_che
   co_return responses;
 }
 
-Task<std::set<uint64_t>> HolderPoller::compare_inventories(std::vector<AuditShard*> shards,
-                                                           std::set<std::string> nodes) {
+Task<HolderPoller::Differences> HolderPoller::compare_inventories(std::vector<AuditShard*> shards,
+                                                                  std::set<std::string> nodes) {
   failed_nodes_.clear();
   std::vector<Check> checks;
   for (const AuditShard* shard : shards) {
@@ -48,23 +48,23 @@ Task<std::set<uint64_t>> HolderPoller::compare_inventories(std::vector<AuditShar
           shard->make_query(node);
   }
   const auto responses = co_await send_checks(checks);
-  std::set<uint64_t> differing_ids;
+  Differences differences;
   for (size_t index = 0, listed_count = 0; index < checks.size(); ++index) {
     if (!responses[index]) continue;
     AuditShard& shard = *shards[index / nodes.size()];
     const std::string& node = checks[index].first;
     if (!responses[index]->has_inventory()) {
       for (const auto& [id, tracked] : shard.get_segments()) {
-        if (shard.has_holder(tracked, node)) differing_ids.insert(id);
+        if (shard.has_holder(tracked, node)) differences.try_emplace(id);
       }
       continue;
     }
     for (const uint64_t id : shard.compare_inventory(node, responses[index]->inventory()))
-      differing_ids.insert(id);
+      differences[id].insert(node);
     if (responses[index]->inventory().buckets_size() > 1 && ++listed_count % kInventoriesPerTurn == 0)
       co_await sleep_for(context_.loop, kMillisecond);
   }
-  co_return differing_ids;
+  co_return differences;
 }
 
 Task<> HolderPoller::collect_reports(std::vector<AuditedSegment>& segments) {

@@ -8,11 +8,13 @@ namespace callcap {
 // AuditFacts::unreachable_since. Used on the event loop only.
 class HolderPoller {
  public:
+  using Differences = std::map<uint64_t, std::set<std::string>>;
+
   HolderPoller(NodeContext& context, Catalog& catalog, AuditFacts& facts)
       : context_(context), catalog_(catalog), facts_(facts) {}
 
-  // Starts an audit. Returns the segments for which the inventory of one of `nodes` differs from `shards`.
-  Task<std::set<uint64_t>> compare_inventories(std::vector<AuditShard*> shards, std::set<std::string> nodes);
+  // Starts an audit. Returns, by segment, those of `nodes` whose inventory differs from `shards`.
+  Task<Differences> compare_inventories(std::vector<AuditShard*> shards, std::set<std::string> nodes);
   // Fills the reports. Does not wait again for a node that compare_inventories could not reach.
   Task<> collect_reports(std::vector<AuditedSegment>& segments);
   // A restored catalog entry can name holders that repair has since replaced. This asks the other store nodes

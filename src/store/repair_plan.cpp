@@ -111,9 +111,10 @@ class RepairPlanner {
     const std::optional<pb::ChunkState>& report = audited_.reports[index];
     const bool is_active = !facts_.is_removed_holder(holder);
     std::vector<std::string> nodes;
-    // A damaged chunk is rebuilt where its valid pieces are. A lost disk's chunks are spread over the
+    // A damaged chunk is rebuilt where its valid pieces are. A failed disk's chunks are spread over the
     // cluster.
-    if (is_active && !intact_[index] && report && report->exists()) nodes.push_back(holder);
+    if (is_active && !intact_[index] && report && report->exists() && !report->has_read_error())
+      nodes.push_back(holder);
     add_nodes_sharing_domain(nodes, pool_, index, 0);
     if (is_active && intact_[index]) return nodes;
     // With two parity chunks, a segment survives the loss of a failure domain that holds two of its chunks.

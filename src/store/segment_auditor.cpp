@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/hash.h"
 #include "cluster/maintenance.h"
 #include "store/audit_requests.h"
 #include "store/schedule.h"
@@ -16,8 +17,11 @@ constexpr size_t kConcurrentRepairsPerDisk = 2;
 // Only a scan finds an entry that has changed while its chunks have not, as after a restore of the index.
 // This keeps the rate of scanned entries constant.
 constexpr Duration kScanIntervalPerEntry = 250 * kMillisecond;
-// For more entries of one shard, a scan is cheaper than single reads.
-constexpr size_t kMaxSingleReadCount = 256;
+constexpr size_t kMaxSingleReadCount = 512;  // At a time.
+constexpr size_t kSingleReadCost = 16;       // In scanned entries.
+// Of the segments that need repair. It exceeds what one audit has the time to repair, if the chunks are of
+// full size.
+constexpr size_t kMaxSuspectCount = 256;
 constexpr size_t kMaxUnreadIdCount = 65536;
 
 std::map<std::string, std::string> get_domains_by_store(const ClusterView& view) {
@@ -33,12 +37,14 @@ AuditedSegment make_unreported_segment(SegmentEntry entry) {
   return {std::move(entry), std::move(reports), std::move(copy_reports)};
 }
 
-// What the holders would report, given that their digests match.
-AuditedSegment presume_reports(const AuditFacts& facts, SegmentEntry entry) {
+// What the holders would report, if only `differing_nodes` lack their chunks.
+AuditedSegment presume_reports(const AuditFacts& facts, SegmentEntry entry,
+                               const std::set<std::string>& differing_nodes) {
   AuditedSegment audited = make_unreported_segment(std::move(entry));
   for (size_t index = 0; index < audited.reports.size(); ++index) {
     if (facts.unreachable_since.contains(audited.entry.segment.holders(index))) continue;
     pb::ChunkState& state = audited.reports[index].emplace();
+    if (differing_nodes.contains(audited.entry.segment.holders(index))) continue;
     state.set_exists(true);
     state.set_is_exact(true);
     state.set_valid_size(audited.entry.segment.chunk_size());
@@ -155,9 +161,16 @@ Task<StatusOr<bool>> SegmentAuditor::audit_segments() {
 
   std::vector<AuditShard*> contents;
   for (auto& [range, shard] : shards_) contents.push_back(&shard.content);
-  std::set<uint64_t> suspect_ids = co_await poller_.compare_inventories(contents, list_checked_nodes());
+  const HolderPoller::Differences differences =
+      co_await poller_.compare_inventories(contents, list_checked_nodes());
+  std::set<uint64_t> suspect_ids(std::views::keys(differences).begin(), std::views::keys(differences).end());
   suspect_ids.insert(scope_.segment_ids.begin(), scope_.segment_ids.end());
-  for (AuditShard* shard : contents) co_await assess_by_digests(*shard, suspect_ids);
+  for (AuditShard* shard : contents) co_await assess_by_digests(*shard, differences, suspect_ids);
+  std::set<std::string> deferred_holders;
+  if (defer_excess_suspects(suspect_ids)) {
+    deferred_holders = incomplete_holders_;
+    for (const auto& [id, nodes] : differences) deferred_holders.insert(nodes.begin(), nodes.end());
+  }
 
   const auto previous_outages = facts_.unreachable_since;
   CO_ASSIGN_OR_RETURN(std::vector<AuditedSegment> segments,
@@ -168,6 +181,7 @@ Task<StatusOr<bool>> SegmentAuditor::audit_segments() {
                                         std::views::keys(facts_.unreachable_since),
                                         std::back_inserter(changed_nodes));
   requested_scope_.nodes.insert(changed_nodes.begin(), changed_nodes.end());
+  incomplete_holders_.merge(deferred_holders);
   update_statistics();
   pending_scope_ = {};
   audited_stores_ = get_domains_by_store(*facts_.view);
@@ -237,7 +251,9 @@ Task<> SegmentAuditor::read_entries(std::set<uint64_t>& segment_ids) {
   for (auto& [range, shard] : shards_) {
     std::vector<uint64_t> ids(segment_ids.upper_bound(range.after_id),
                               segment_ids.upper_bound(range.last_id));
-    if (!shard.is_scanned && ids.size() > kMaxSingleReadCount) (co_await scan_shard(shard)).IgnoreError();
+    if (!shard.is_scanned &&
+        ids.size() > std::max(kMaxSingleReadCount, shard.content.get_segments().size() / kSingleReadCost))
+      (co_await scan_shard(shard)).IgnoreError();
     if (shard.is_scanned) continue;
     for (size_t start = 0; start < ids.size(); start += kMaxSingleReadCount) {
       const std::span batch =
@@ -289,7 +305,8 @@ std::set<std::string> SegmentAuditor::list_checked_nodes() {
 }
 
 // Adds the segments in the audit's scope that need reports or an action to `suspect_ids`.
-Task<> SegmentAuditor::assess_by_digests(AuditShard& shard, std::set<uint64_t>& suspect_ids) {
+Task<> SegmentAuditor::assess_by_digests(AuditShard& shard, const HolderPoller::Differences& differences,
+                                         std::set<uint64_t>& suspect_ids) {
   for (size_t count = 0; auto& [id, tracked] : shard.get_segments()) {
     if (tracked.needs_recheck) suspect_ids.insert(id);
     const pb::Segment& segment = tracked.entry.segment;
@@ -297,20 +314,45 @@ Task<> SegmentAuditor::assess_by_digests(AuditShard& shard, std::set<uint64_t>& 
                              (!scope_.nodes.empty() && !segment.copies().empty()) ||
                              std::ranges::any_of(scope_.nodes, std::bind_front(&AuditShard::has_holder,
                                                                                &shard, std::cref(tracked)));
-    if (!is_in_scope || suspect_ids.contains(id)) continue;
+    const auto difference = differences.find(id);
+    if (difference == differences.end() && (!is_in_scope || suspect_ids.contains(id))) continue;
     if (AuditShard::needs_reports(segment) ||
         is_retention_over(context_, get_retention_start(segment), segment.retention_limit())) {
       suspect_ids.insert(id);
     } else if (is_segment_empty(segment)) {
       tracked.condition.reset();
     } else {
-      const AuditedSegment audited = presume_reports(facts_, shard.expand_entry(tracked));
+      const AuditedSegment audited =
+          presume_reports(facts_, shard.expand_entry(tracked),
+                          difference == differences.end() ? std::set<std::string>() : difference->second);
       tracked.condition = assess_segment(facts_, audited);
-      if (tracked.condition->may_need_repair && !plan_repairs(facts_, audited, id).empty())
+      if (!suspect_ids.contains(id) && tracked.condition->may_need_repair &&
+          !plan_repairs(facts_, audited, id).empty())
         suspect_ids.insert(id);
       if (++count % kSegmentsPerTurn == 0) co_await sleep_for(context_.loop, kMillisecond);
     }
   }
+}
+
+// Leaves the degraded segments with the most parity to later audits. Returns true if there are any.
+bool SegmentAuditor::defer_excess_suspects(std::set<uint64_t>& suspect_ids) {
+  if (suspect_ids.size() <= kMaxSuspectCount) return false;
+  const uint64_t seed = context_.loop.generate_random();
+  std::map<std::pair<unsigned, uint64_t>, AuditShard::TrackedSegment*> by_tolerance;
+  for (auto& [range, shard] : shards_) {
+    for (auto& [id, tracked] : shard.content.get_segments()) {
+      if (suspect_ids.contains(id) && tracked.condition && tracked.condition->may_need_repair &&
+          !is_retention_over(context_, get_retention_start(tracked.entry.segment),
+                             tracked.entry.segment.retention_limit()))
+        by_tolerance[{tracked.condition->tolerated_loss_count, hash_integer(id, seed)}] = &tracked;
+    }
+  }
+  for (size_t count = 0; const auto& [key, tracked] : by_tolerance) {
+    if (++count <= kMaxSuspectCount) continue;
+    tracked->needs_recheck = true;
+    suspect_ids.erase(tracked->entry.segment.id());
+  }
+  return by_tolerance.size() > kMaxSuspectCount;
 }
 
 // Returns the segments that are neither expired nor empty.

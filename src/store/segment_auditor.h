@@ -60,7 +60,9 @@ class SegmentAuditor {
   Task<> read_entries(std::set<uint64_t>& segment_ids);
   Shard* find_shard(uint64_t segment_id);
   std::set<std::string> list_checked_nodes();
-  Task<> assess_by_digests(AuditShard& shard, std::set<uint64_t>& suspect_ids);
+  Task<> assess_by_digests(AuditShard& shard, const HolderPoller::Differences& differences,
+                           std::set<uint64_t>& suspect_ids);
+  bool defer_excess_suspects(std::set<uint64_t>& suspect_ids);
   Task<StatusOr<std::vector<AuditedSegment>>> assess_by_reports(std::set<uint64_t> suspect_ids);
   Task<> store_recovered_size(AuditedSegment& audited);
   void update_statistics();

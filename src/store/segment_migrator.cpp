@@ -7,6 +7,7 @@
 #include "base/time_units.h"
 #include "cluster/shared_settings.h"
 #include "runtime/synchronization.h"
+#include "store/audit_requests.h"
 #include "store/chunk_store.h"
 #include "store/migration_plan.h"
 #include "store/schedule.h"
@@ -207,6 +208,8 @@ class SegmentMigrator final : public Role {
   Task<Status> commit_object(pb::Segment migrated) {
     CO_RETURN_IF_ERROR(co_await verify_segment_object(context_, migrated));
     CO_RETURN_IF_ERROR(co_await put_migrated_segment(catalog_, migrated));
+    // The holders keep their chunks as long as the auditor has the previous entry.
+    start_task(context_.loop, announce_segment(context_, migrated.id()));
     migrated_byte_count_ += migrated.object_size();
     co_return absl::OkStatus();
   }

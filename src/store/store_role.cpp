@@ -14,7 +14,9 @@ namespace {
 
 constexpr Duration kDiskSampleInterval = kSliceDuration;
 // Writers return to a full disk once this share of it is free beyond the reserve.
-constexpr uint64_t kFreeMarginDivisor = 64;
+constexpr double kFreeMarginShare = 1.0 / 64;
+// After this time, the node serves its other disks without one that has not listed its files.
+constexpr Duration kDiskLoadTimeout = kMinute;
 // The write rate is the mean over this many intervals.
 constexpr size_t kMaxDiskSampleCount = kDay / kDiskSampleInterval;
 
@@ -30,14 +32,15 @@ Task<StatusOr<ChunkBytes>> make_bytes_response(Task<StatusOr<SharedBytes>> read)
 
 class StoreRole final : public Role {
  public:
-  StoreRole(NodeContext& context, Catalog& catalog)
+  StoreRole(NodeContext& context, Catalog& catalog, const StoreOptions& options)
       : context_(context),
         catalog_(catalog),
-        chunks_(context),
-        rebuilder_(context, chunks_),
+        chunks_(context, options.directories),
+        rebuilder_(context, chunks_, options.repair_rate),
         writer_(context, catalog),
         collector_(context, writer_),
-        auditor_(context, catalog, 1) {}
+        auditor_(context, catalog, std::max<size_t>(1, options.directories.size())),
+        disks_changed_(context.loop) {}
 
   void start_serving() override {
     register_rpc(context_.network, kWriteFragments,
@@ -50,8 +53,7 @@ class StoreRole final : public Role {
     report_problems(status);
     report_metrics(status);
     std::set<std::string> incomplete_holders = auditor_.list_incomplete_holders();
-    if (!is_inventory_verified_ || !chunks_.check_disk_errors().ok())
-      incomplete_holders.insert(context_.name);
+    if (!unverified_disks_.empty()) incomplete_holders.insert(context_.name);
     for (const std::string& node : incomplete_holders) status.add_incomplete_holders(node);
   }
 
@@ -62,19 +64,57 @@ class StoreRole final : public Role {
   };
 
   Task<> serve_chunks() {
-    while (!(inventory_status_ = co_await chunks_.load_inventory()).ok())
-      co_await sleep_for(context_.loop, kSecond);
-    co_await rebuilder_.remove_temporary_file();
+    for (const ChunkDisk& disk : chunks_.get_disks()) unlisted_disks_.insert(&disk);
+    unverified_disks_ = unlisted_disks_;
+    for (ChunkDisk& disk : chunks_.get_disks()) context_.loop.spawn_task(monitor_disk(disk));
+    // The chunks of a disk that is not loaded count as lost.
+    co_await disks_changed_.wait_until([this] { return unlisted_disks_.empty(); }, kDiskLoadTimeout);
+    co_await disks_changed_.wait_until(
+        [this] { return !unlisted_disks_.contains(&chunks_.get_disks().front()); });
     register_chunk_handlers();
     context_.loop.spawn_task(sample_disk_usage());
     auditor_.start_serving();
     start_chunk_maintenance(context_, catalog_, chunks_);
-    co_await chunks_.verify_recent_chunks();
-    co_await chunks_.load_file_sizes();
-    // Only the auditors can tell whether this disk is old or was replaced.
-    if (!context_.membership.is_new_node())
+    is_serving_ = true;
+    disks_changed_.notify_all();
+  }
+
+  // Loads the disk, and again whenever it has been replaced.
+  Task<> monitor_disk(ChunkDisk& disk) {
+    bool has_changed = co_await chunks_.load_disk(disk);
+    while (disk.get_use() != ChunkDisk::Use::kStoreDirectory && !disk.get_loaded_id().ok()) {
+      co_await sleep_for(context_.loop, kSecond);
+      has_changed = co_await chunks_.load_disk(disk);
+    }
+    if (has_changed) co_await rebuilder_.remove_temporary_file(disk);
+    unlisted_disks_.erase(&disk);
+    disks_changed_.notify_all();
+    co_await disks_changed_.wait_until([this] { return is_serving_; });
+    context_.loop.spawn_task(refresh_space(disk));
+    // A new node had no chunks to lose.
+    co_await verify_disk(disk, /*needs_audit=*/!context_.membership.is_new_node());
+    while (disk.get_use() == ChunkDisk::Use::kStoreDirectory) {
+      co_await sleep_for(context_.loop, kDiskSampleInterval);
+      if (co_await chunks_.load_disk(disk)) co_await verify_disk(disk, /*needs_audit=*/true);
+    }
+  }
+
+  Task<> verify_disk(ChunkDisk& disk, bool needs_audit) {
+    unverified_disks_.insert(&disk);
+    co_await chunks_.verify_recent_chunks(disk);
+    co_await chunks_.load_file_sizes(disk);
+    // Only the auditors can tell whether a disk is old or was replaced. The last disk asks them for all.
+    needs_audit_ |= needs_audit;
+    while (unverified_disks_.size() == 1 && std::exchange(needs_audit_, false))
       co_await request_node_audits(context_, std::vector(1, context_.name));
-    is_inventory_verified_ = true;
+    unverified_disks_.erase(&disk);
+  }
+
+  Task<> refresh_space(ChunkDisk& disk) {
+    while (true) {
+      co_await sleep_for(context_.loop, kDiskSampleInterval);
+      co_await disk.refresh_space();
+    }
   }
 
   void register_chunk_handlers() {
@@ -113,9 +153,7 @@ class StoreRole final : public Role {
     });
   }
 
-  bool is_disk_full() const {
-    return !chunks_.check_free_space(chunks_.get_disk_space().total_bytes / kFreeMarginDivisor).ok();
-  }
+  bool is_disk_full() const { return !chunks_.check_free_share(kFreeMarginShare).ok(); }
 
   Task<> sample_disk_usage() {
     while (true) {
@@ -124,7 +162,6 @@ class StoreRole final : public Role {
           {static_cast<double>(chunks_.get_appended_size()), chunks_.get_early_expiry_size()});
       co_await sleep_for(context_.loop, kDiskSampleInterval);
       chunks_.close_idle_files();
-      co_await chunks_.refresh_disk_space();
     }
   }
 
@@ -141,17 +178,22 @@ class StoreRole final : public Role {
     const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
     const StorePool& pool = view->get_store_pool(context_.name);
     const bool lacks_domains = !context_.is_standalone && pool.get_domain_count() < 2;
-    if (lacks_domains || !inventory_status_.ok()) status.set_is_ready(false);
+    if (lacks_domains || !is_serving_ ||
+        std::ranges::none_of(chunks_.get_disks(), &ChunkDisk::accepts_chunks))
+      status.set_is_ready(false);
     if (lacks_domains) {
       raise_alert(
           status, "too_few_failure_domains",
           "store: the store nodes are in fewer than 2 failure domains; add a node, set --failure-domain or "
           "use --standalone");
     }
-    add_problem("store_failed", inventory_status_);
-    if (inventory_status_.ok()) add_problem("disk_full", chunks_.check_free_space(0));
-    add_problem("store_failed", chunks_.check_write_progress());
-    add_problem("store_failed", chunks_.check_disk_errors());
+    if (is_serving_) add_problem("disk_full", chunks_.check_free_share(0));
+    for (const ChunkDisk& disk : chunks_.get_disks()) {
+      for (const Status& problem : {disk.check_write_progress(), disk.check_errors()}) {
+        const bool is_named = disk.get_use() == ChunkDisk::Use::kStoreDirectory;
+        add_problem("store_failed", is_named ? add_context(problem, disk.get_name()) : problem);
+      }
+    }
     add_problem("store_failed", writer_.get_recent_error());
     if (context_.membership.is_view_current() && is_pool_full(pool)) {
       raise_alert(
@@ -171,7 +213,7 @@ class StoreRole final : public Role {
                               "chunks are copied to another",
                               count));
     }
-    if (!is_inventory_verified_ || auditor_.is_audit_pending())
+    if (!unverified_disks_.empty() || auditor_.is_audit_pending())
       raise_alert(status, "awaiting_repair",
                   "store: verifying redundancy, because a node started, left or found a damaged chunk");
   }
@@ -190,9 +232,9 @@ class StoreRole final : public Role {
     add_metric(status, "store_early_expiry_bytes_per_second",
                "What shorter payload and RTP header retentions deduct from that rate in the forecast.",
                get_write_rate(&AppendedSize::early_expiry));
-    add_metric(status, "store_disk_free_bytes", "Free space of the data directory.",
+    add_metric(status, "store_disk_free_bytes", "Free space of the disks that take new chunks.",
                chunks_.get_disk_space().free_bytes);
-    add_metric(status, "store_disk_total_bytes", "Capacity of the data directory.",
+    add_metric(status, "store_disk_total_bytes", "Capacity of the disks that take new chunks.",
                chunks_.get_disk_space().total_bytes);
     add_metric(status, "store_segments", "Segments that this node audits.", audit.segment_count);
     add_metric(status, "store_degraded_segments",
@@ -232,15 +274,18 @@ class StoreRole final : public Role {
   TierWriter writer_;
   SliceCollector collector_;
   SegmentAuditor auditor_;
-  Status inventory_status_ = absl::UnavailableError("listing the chunk files");
-  bool is_inventory_verified_ = false;
+  std::set<const ChunkDisk*> unlisted_disks_;    // Their first load has not ended.
+  std::set<const ChunkDisk*> unverified_disks_;  // The auditors have not yet been told of their latest load.
+  Condition disks_changed_;
+  bool is_serving_ = false;
+  bool needs_audit_ = false;
   std::deque<AppendedSize> appended_sizes_;
 };
 
 }  // namespace
 
-std::unique_ptr<Role> make_store_role(NodeContext& context, Catalog& catalog) {
-  return std::make_unique<StoreRole>(context, catalog);
+std::unique_ptr<Role> make_store_role(NodeContext& context, Catalog& catalog, const StoreOptions& options) {
+  return std::make_unique<StoreRole>(context, catalog, options);
 }
 
 }  // namespace callcap

@@ -30,6 +30,7 @@ TEXT_PROGRAMS = {
         [r"(\d+) bytes per call", r"(\d+) records/s", r"(\d+) queries", r"(\d+) rows copied"]),
     "width_simulation": ([], [r"(\d+) appends per stripe", r"(\d+) reads", r"rebuilds ([\d.]+) MB/s"]),
     "churn_simulation": ([64, 10], [r"takes ([\d.]+)", r"(\d+) with a restart", r"reads ([\d.]+) bytes"]),
+    "repair_benchmark": ([], [r"rebuilds ([\d.]+) MB/s"]),
     "scale_simulation": (
         [14, "--calls-per-node=2", "--failure-seconds=70"],
         [r" total +([\d.]+)", r" total +[\d.]+ +([\d.]+)", r"index_sealed_calls_total +(\d+)"]),

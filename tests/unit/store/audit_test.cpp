@@ -72,6 +72,19 @@ TEST(StoreAuditTest, FindsEachLossBetweenScans) {
   EXPECT_TRUE(stored.are_all_readable());
 }
 
+TEST(StoreAuditTest, RepairsMoreSegmentsThanOneAuditTakes) {
+  StoreCluster cluster(4);
+  StoredSegments stored(cluster);
+  for (size_t count = 0; count < 2000; ++count) stored.add_segment({1, 3}, 8);
+  stored.restart_stores();
+  const size_t lost_count = cluster.get_store(0).get_disk().get_file_sizes().size();
+  cluster.get_store(0).lose_power();
+  cluster.get_store(0).get_disk().restore_snapshot({});
+  cluster.get_store(0).start_process();
+  for (int count = 0; count < 600 && !is_cluster_healthy(cluster); ++count) cluster.run_for(kSecond / 2);
+  EXPECT_EQ(cluster.sum_metric("store_rebuilt_chunks_total"), lost_count);
+}
+
 TEST(StoreAuditTest, FailureInALargeClusterIsRepairedBeforeThePeriodicAudit) {
   StoreCluster cluster(300);
   StoredSegments stored(cluster);

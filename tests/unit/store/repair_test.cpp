@@ -563,12 +563,12 @@ TEST(ChunkStoreTest, LongerOrphanThatARebuildAdoptsIsReferencedAgain) {
   cluster.write_slices(2, 4);
   SimulatedNode& node = cluster.get_node(cluster.get_segments().at(0).holders(0));
   ChunkStore chunks(node.get_context());
-  ASSERT_TRUE(node.run_task(chunks.load_inventory()).ok());
+  ASSERT_TRUE(node.run_task(chunks.load_disk(chunks.get_disks().front())));
   const std::shared_ptr<ChunkStore::Chunk> chunk = chunks.get_inventory().begin()->second;
   ASSERT_TRUE(node.get_disk().open_file("rebuilt", Disk::OpenMode::kCreateIfMissing).ok());
   cluster.run_for(kMinute);
   const Timestamp install_time = node.get_context().clock.get_time();
-  ASSERT_TRUE(node.run_task(chunks.install_chunk(chunk->name, "rebuilt", {})).ok());
+  ASSERT_TRUE(node.run_task(chunks.install_chunk(chunk->name, *chunk->disk, "rebuilt", {})).ok());
   EXPECT_EQ(chunks.get_inventory().at(chunk->name.id), chunk);
   EXPECT_GE(chunk->last_reference, install_time);
 }

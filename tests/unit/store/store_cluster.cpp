@@ -128,7 +128,7 @@ SimulatedNode& StoreCluster::add_store(pb::NodeInfo info) {
   return add_node(info, [this](NodeContext& context) {
     auto roles =
         std::make_shared<Roles>(Roles{.catalog = std::make_unique<RemoteCatalog>(*this, context.name)});
-    roles->store = make_store_role(context, *roles->catalog);
+    roles->store = make_store_role(context, *roles->catalog, store_options_[context.name]);
     roles->store->start_serving();
     roles->client = make_store_client(context, *roles->catalog);
     roles->object_store = connect_object_store(context);

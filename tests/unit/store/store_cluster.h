@@ -9,6 +9,7 @@
 #include "simulator/simulated_cluster.h"
 #include "store/segment.h"
 #include "store/store_client.h"
+#include "store/store_options.h"
 
 namespace callcap {
 
@@ -33,6 +34,8 @@ class StoreCluster : public SimulatedCluster {
   SimulatedNode& get_store(size_t index) { return get_node("store" + std::to_string(index)); }
   void add_client(const pb::NodeInfo& info);
   StoreClient& get_client(const std::string& name = "relay");
+  // They apply from the next start of the node.
+  StoreOptions& get_store_options(const std::string& name) { return store_options_[name]; }
   MemoryCatalog& get_catalog() { return catalog_; }
   MemoryBucket& get_bucket() { return bucket_; }
   template <typename T>
@@ -72,6 +75,7 @@ class StoreCluster : public SimulatedCluster {
   MemoryCatalog catalog_{*this, get_options().retention};
   std::optional<Duration> object_store_after_;
   MemoryBucket bucket_;
+  std::map<std::string, StoreOptions> store_options_;
   std::list<Write> writes_;
   size_t store_count_ = 0;
 };
