@@ -91,11 +91,10 @@ It rejected these:
 | `test_service.py` upgrades the package during a second call | With AF_PACKET, nothing checks that call | Done: the test requires its `node_down` gap. It has not run with AF_PACKET since |
 | The upgrade test always leaves a node of 0.3.0 to publish each log | No test now shows that an unpublished log of 0.3.0 gives a gap, as in every upgrade of a standalone node | Done: `test_upgrade_without_takeover.py` stops all nodes at once |
 
-## Older exemptions that are not approved
+## Older exemptions that were not approved
 
-These are still in the tests.
-
-- The simulation counts two failed domains as an outage of every node. In a plan with any limit, any node may shed any call.
+None remains. The simulation counted two failed domains as an outage of every node, and in a plan with any limit let any node shed any call. Now only a node's own
+fault is its outage, and only its own limit or fault lets it shed. Other nodes may publish late only while two domains with store or index nodes have failed.
 
 A `not_found` answer with over 100 outages once needed none that covers the call. The answer now encloses each node's earlier outages in one range,
 and the checker has no such exemption.

@@ -13,4 +13,5 @@ to the same gateway. The first proxy takes that for a sign that the outside addr
 | Require the stream to start with the call's SDP | Media can start much later, as after a hold. That loss would be silent too |
 | Withdraw the gap once the stream has a call | Correct, but one gap stands for any number of streams, and the proxy may have removed the leg by then. It needs a gap per stream, and a record of the stream's verdict that the index can find |
 
-**Test.** `AddressOwnership.DelayedBindingGivesNoGapToACallOnAnOutsideRelay` expects the failure.
+**Test.** `AddressOwnership.DelayedBindingGivesNoGapToACallOnAnOutsideRelay` expects the failure. So does `test_partial_partition_gives_a_call_on_an_outside_relay_no_gap`,
+whose plan passed while the simulation counted two faults as an outage of every node.

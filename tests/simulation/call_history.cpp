@@ -18,6 +18,8 @@ using traffic::Violation;
 
 constexpr Duration kMaxClockError = 50 * kMillisecond;
 constexpr Duration kMaxFetchTime = 5 * kSecond;
+// While all nodes of a call publish.
+constexpr Duration kMaxNormalSealDelay = 51 * kSecond;
 // For a call that none of its nodes could publish before its deadline.
 constexpr Duration kMaxSealDelayAfterReturn = 5 * kSecond;
 // A call is in the index within this time after its start.
@@ -45,6 +47,14 @@ std::vector<uint64_t> hash_packets(std::string_view dump) {
 
 bool has_gap(const pb::Manifest& manifest, std::string_view reason) {
   return std::ranges::count(manifest.gaps(), reason, &pb::ManifestGap::reason) > 0;
+}
+
+// True if `manifest` has packets or a gap on a node that `previous` listed as a possible gap.
+bool has_node_of_possible_gap(const pb::Manifest& manifest, const pb::Manifest& previous) {
+  return std::ranges::any_of(previous.possible_gaps(), [&](const pb::ManifestGap& gap) {
+    return std::ranges::count(manifest.fragments(), gap.node(), &pb::Record::node) > 0 ||
+           std::ranges::count(manifest.gaps(), gap.node(), &pb::ManifestGap::node) > 0;
+  });
 }
 
 // True if `error` says that the index may lack the calls of a time no longer than the replacement of two
@@ -96,6 +106,16 @@ bool CallHistory::is_affected(const std::vector<traffic::NodeWindow>& windows) c
   });
 }
 
+void CallHistory::note_effect(std::string_view effect) {
+  if (effect_.empty()) effect_ = fmt::format("call {} ({}): {}", index_, describe_call(), effect);
+}
+
+std::string CallHistory::describe_call() const {
+  return fmt::format("{:.3f} to {:.3f} s, {}", to_traffic_seconds(range_.start),
+                     to_traffic_seconds(range_.end),
+                     fmt::join(model_.get_calls()[index_].features.get_names(), " "));
+}
+
 bool CallHistory::is_partly_deleted(const pb::Manifest& manifest) const {
   return deletion_ == Progress::kRequested && has_gap(manifest, "deleted");
 }
@@ -138,10 +158,12 @@ Timestamp CallHistory::get_seal_deadline() const {
     deadline = std::min(silence_time, range_.end + kInactivityTimeout) + traffic::kMaxSealDelay;
   }
   // A multiple failure can hide the end of the call from all its nodes, so that only a timeout ends it.
-  if (faults_.find_multiple_failure_end({range_.start, deadline}, sites_)) deadline += kInactivityTimeout;
-  for (std::optional<Timestamp> end;
-       (end = faults_.find_multiple_failure_end({range_.start, deadline}, sites_)) &&
-       *end + traffic::kMaxSealDelay > deadline;)
+  const bool has_node_fault = is_touched();
+  const auto find_failure_end = [&] {
+    return faults_.find_multiple_failure_end({range_.start, deadline}, sites_, has_node_fault);
+  };
+  if (has_node_fault && find_failure_end()) deadline += kInactivityTimeout;
+  for (std::optional<Timestamp> end; (end = find_failure_end()) && *end + traffic::kMaxSealDelay > deadline;)
     deadline = *end + traffic::kMaxSealDelay;
   return deadline;
 }
@@ -181,10 +203,8 @@ Task<> CallHistory::check_call(SimulatedClient client, Phase phase) {
   if (status.ok()) co_return;
   has_failed_ = true;
   report_.check_status(absl::InternalError(
-      fmt::format("{}; answered by {} at {:.3f} s for call {} {} ({:.3f} to {:.3f} s, {})",
-                  get_message(status), client.get_node(), system_.get_traffic_seconds(), index_, call_ids_[0],
-                  to_traffic_seconds(range_.start), to_traffic_seconds(range_.end),
-                  fmt::join(model_.get_calls()[index_].features.get_names(), " "))));
+      fmt::format("{}; answered by {} at {:.3f} s for call {} {} ({})", get_message(status),
+                  client.get_node(), system_.get_traffic_seconds(), index_, call_ids_[0], describe_call())));
 }
 
 // True if `manifest` has no numbers, and precedes a reuse of the Call-ID by less than a fault's clock error.
@@ -274,13 +294,14 @@ Task<Status> CallHistory::check_answer(Request request) {
   co_return co_await check_sealed_answer(request, *manifest);
 }
 
-// The time limits hold on the client node while at most one failure domain has failed.
+// The time limits hold on the client node outside storage failures.
 Status CallHistory::check_failure(const Request& request, std::string_view kind, const Status& error) {
   report_.count_path("answer: unavailable");
-  const bool is_excused =
-      request.phase == Phase::kFaults &&
-      (request.client.get_node() != SimulatedSystem::kClientName ||
-       faults_.find_multiple_failure_end({request.start, system_.get_time() + 1}, sites_));
+  if (request.client.get_node() == SimulatedSystem::kClientName) note_effect(kind);
+  const bool is_excused = request.phase == Phase::kFaults &&
+                          (request.client.get_node() != SimulatedSystem::kClientName ||
+                           faults_.find_multiple_failure_end({request.start, system_.get_time() + 1}, sites_,
+                                                             /*has_node_fault=*/false));
   return is_excused ? absl::OkStatus() : make_violation(kind, get_message(error));
 }
 
@@ -319,11 +340,13 @@ Status CallHistory::check_unsealed_answer(const Request& request, const pb::Mani
   }
   if (manifest.state() == pb::Manifest::NOT_CAPTURED) {
     is_shed_ = true;
+    note_effect("not captured");
     if (faults_.may_shed(manifest.shed().node(), range_)) return absl::OkStatus();
     return make_violation("shed_call",
                           fmt::format("by {}: {}", manifest.shed().node(), manifest.shed().shed().reason()));
   }
   last_pending_time_ = request.start;
+  if (request.start >= range_.end + traffic::kMaxSealDelay) note_effect("no seal");
   if (request.start < get_seal_deadline()) return absl::OkStatus();
   if (first_found_time_ && request.start < *first_found_time_ + kMaxSealDelayAfterReturn &&
       have_all_nodes_failed(get_seal_deadline()))
@@ -350,13 +373,19 @@ Task<Status> CallHistory::check_sealed_answer(Request request, pb::Manifest mani
                  .answer_time = now,
                  .clock_tolerance = kMaxClockError + faults_.get_max_clock_error({range_.start, now}),
                  .has_fault = is_affected(faults_.get_fault_windows())}));
+  if (!manifest.gaps().empty()) {
+    const pb::ManifestGap& gap = manifest.gaps(0);
+    note_effect(fmt::format("{} gap on {} at {:.3f} s: {}", gap.reason(), gap.node(),
+                            to_traffic_seconds(gap.range().start()), gap.message()));
+  }
+  if (manifest.sealed_at() > manifest.end() + kMaxNormalSealDelay) note_effect("a later seal");
   if (now < range_.end) report_.count_path("sealed before its end");
   if (previous && manifest.packet_count() < previous->packet_count())
     co_return make_violation("shrunk_dump", fmt::format("from {} to {} packets", previous->packet_count(),
                                                         manifest.packet_count()));
   if (previous && manifest.revision() != previous->revision()) {
     report_.count_path("new revision");
-    if (previous->gaps().empty())
+    if (previous->gaps().empty() && !has_node_of_possible_gap(manifest, *previous))
       co_return make_violation("needless_revision", "the previous one had no gap");
     if (request.phase == Phase::kDestroyed || request.phase == Phase::kReplicasDestroyed)
       co_return make_violation("changed_dump", "a machine was destroyed");

@@ -36,6 +36,10 @@ class CallHistory {
   bool have_all_nodes_failed(Timestamp time) const;
   bool is_sealed() const { return sealed_manifest_ && !is_revoked_; }
   Timestamp get_reported_end() const { return sealed_manifest_ ? sealed_manifest_->end() : 0; }
+  // True if one of the call's own nodes has had a fault between its start and its deadline for sealing.
+  bool is_touched() const { return is_affected(faults_.get_node_faults()); }
+  // Describes the first gap, late seal or failed request, even an excused one. Empty if there was none.
+  const std::string& get_effect() const { return effect_; }
   bool is_shed() const { return is_shed_; }
   // True if the last answer was "not yet sealed".
   bool is_pending() const { return is_pending_ && !has_failed_; }
@@ -64,6 +68,8 @@ class CallHistory {
   Status check_dump(const Request& request, const pb::Manifest& manifest, const std::string& dump);
   traffic::CheckOptions make_check_options(const std::vector<traffic::NodeWindow>& outages) const;
   bool is_affected(const std::vector<traffic::NodeWindow>& windows) const;
+  void note_effect(std::string_view effect);
+  std::string describe_call() const;
   bool is_partly_deleted(const pb::Manifest& manifest) const;
   bool is_past_retention() const;
   bool may_have_expired() const;
@@ -98,6 +104,7 @@ class CallHistory {
   bool is_pending_ = false;
   bool is_shed_ = false;
   bool has_failed_ = false;
+  std::string effect_;
   traffic::CheckReport final_report_;
 };
 

@@ -24,26 +24,47 @@ FaultHistory::FaultHistory(SimulatedSystem& system, RunReport& report)
 
 Duration FaultHistory::get_max_start_time() const { return 2 * kSecond + 20 * system_.get_plan().link_delay; }
 
-// A second fault may destroy what the first one has kept from being published or mirrored.
-void FaultHistory::begin_fault(const std::string& failure_domain, const std::string& description) {
-  ++active_fault_count_;
-  if (failed_domains_.empty()) failures_.push_back({system_.get_time(), kMaxTimestamp});
-  domain_failures_[failure_domain].push_back({system_.get_time(), kMaxTimestamp});
-  const bool is_second_domain = failed_domains_.insert(failure_domain).second && failed_domains_.size() == 2;
-  const bool is_second_fault =
-      fault_descriptions_.insert(description).second && fault_descriptions_.size() == 2;
+// A rolling restart is a domain that has no node of its own.
+bool FaultHistory::holds_data(const std::string& failure_domain) const {
+  bool has_node = false;
   for (const auto& [name, node] : system_.get_nodes()) {
     const pb::NodeInfo& info = node->get_info();
-    const bool is_in_domain = info.failure_domain() == failure_domain || info.site() == failure_domain;
-    if (is_second_domain || (is_second_fault && is_in_domain)) {
-      add_outage(name, {failures_.back().start - kMaxPublishLag, kMaxTimestamp});
-      fault_windows_.push_back(outages_.back());
-    }
+    if (info.failure_domain() != failure_domain && info.site() != failure_domain) continue;
+    if (info.is_store() || info.is_index()) return true;
+    has_node = true;
   }
-  if (is_second_domain || is_second_fault) allow_shedding();
-  if (!is_second_domain) return;
-  report_.count_path("multiple failure");
-  multiple_failures_.push_back({system_.get_time(), kMaxTimestamp});
+  return !has_node;
+}
+
+// A second fault may destroy what the first one has kept `node` from publishing or mirroring.
+void FaultHistory::add_overlap_outage(const std::string& node) {
+  add_outage(node, {failures_.back().start - kMaxPublishLag, kMaxTimestamp});
+  fault_windows_.push_back(outages_.back());
+  node_faults_.push_back(outages_.back());
+  allow_shedding(node);
+}
+
+void FaultHistory::begin_fault(const std::string& failure_domain, const std::string& description) {
+  ++active_fault_count_;
+  const TimeRange from_now = {system_.get_time(), kMaxTimestamp};
+  if (failed_domains_.empty()) failures_.push_back(from_now);
+  domain_failures_[failure_domain].push_back(from_now);
+  const bool is_new_domain = failed_domains_.insert(failure_domain).second;
+  fault_descriptions_.insert(description);
+  if ((failed_domains_.size() > 1 || fault_descriptions_.size() > 1) && !std::exchange(has_overlap_, true)) {
+    for (const std::string& node : failed_nodes_) add_overlap_outage(node);
+  }
+  if (!is_new_domain) return;
+  if (failed_domains_.size() == 2) {
+    report_.count_path("multiple failure");
+    multiple_failures_.push_back(from_now);
+  }
+  if (!holds_data(failure_domain) ||
+      std::ranges::count_if(failed_domains_, std::bind_front(&FaultHistory::holds_data, this)) != 2)
+    return;
+  storage_failures_.push_back(from_now);
+  for (const auto& [name, node] : system_.get_nodes())
+    fault_windows_.push_back({name, failures_.back().start - kMaxPublishLag, kMaxTimestamp});
 }
 
 void FaultHistory::end_fault() {
@@ -63,7 +84,15 @@ void FaultHistory::add_fault_window(const std::string& node, Duration duration) 
       {node, system_.get_time() - kMaxPublishLag, system_.get_time() + duration + get_max_start_time()});
 }
 
-void FaultHistory::allow_shedding() { shedding_ranges_.push_back({system_.get_time(), kMaxTimestamp}); }
+void FaultHistory::add_node_fault(const std::string& node, Duration duration) {
+  if (failed_nodes_.insert(node).second && has_overlap_) add_overlap_outage(node);
+  add_fault_window(node, duration);
+  node_faults_.push_back(fault_windows_.back());
+}
+
+void FaultHistory::allow_shedding(const std::string& node) {
+  shedding_windows_.push_back({node, system_.get_time(), kMaxTimestamp});
+}
 
 bool FaultHistory::try_use_redundancy(const SimulatedNode& node) {
   if (!damaged_domain_) damaged_domain_ = node.get_info().failure_domain();
@@ -100,7 +129,9 @@ Task<> FaultHistory::monitor_recovery() {
 void FaultHistory::finish_failure() {
   spdlog::warn("simulation: the cluster has recovered");
   failed_domains_.clear();
+  failed_nodes_.clear();
   fault_descriptions_.clear();
+  has_overlap_ = false;
   damaged_domain_.reset();
   const auto close_ranges = [this](auto& ranges) {
     for (auto& range : ranges) {
@@ -110,15 +141,18 @@ void FaultHistory::finish_failure() {
   close_ranges(failures_);
   close_ranges(multiple_failures_);
   for (auto& [domain, ranges] : domain_failures_) close_ranges(ranges);
-  close_ranges(shedding_ranges_);
+  close_ranges(storage_failures_);
+  close_ranges(shedding_windows_);
+  close_ranges(node_faults_);
   close_ranges(outages_);
   close_ranges(fault_windows_);
 }
 
-std::optional<Timestamp> FaultHistory::find_multiple_failure_end(
-    const TimeRange& range, const std::set<std::string>& call_sites) const {
+std::optional<Timestamp> FaultHistory::find_multiple_failure_end(const TimeRange& range,
+                                                                 const std::set<std::string>& call_sites,
+                                                                 bool has_node_fault) const {
   std::optional<Timestamp> end;
-  for (const TimeRange& failure : multiple_failures_) {
+  for (const TimeRange& failure : has_node_fault ? multiple_failures_ : storage_failures_) {
     if (failure.overlaps(range)) end = failure.end;
   }
   for (const auto& [domain, failures] : domain_failures_) {
@@ -163,8 +197,10 @@ bool FaultHistory::may_shed(const std::string& node, TimeRange range) const {
     if (window_node == node && TimeRange{start, end}.contains(range.start))
       range.end = std::max(range.end, end);
   }
-  return !system_.get_plan().limits.empty() ||
-         std::ranges::any_of(shedding_ranges_, [&](const TimeRange& other) { return other.overlaps(range); });
+  return system_.get_plan().limits.contains(node) ||
+         std::ranges::any_of(shedding_windows_, [&](const traffic::NodeWindow& window) {
+           return window.node == node && range.overlaps({window.start, window.end});
+         });
 }
 
 }  // namespace callcap

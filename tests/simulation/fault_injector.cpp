@@ -162,7 +162,7 @@ Task<bool> FaultInjector::run_node_fault(SimulatedNode& node, Fault fault) {
           ? descriptions_.back()
           : system_.get_plan().find_site(fault.nodes).value_or(node.get_info().failure_domain()),
       descriptions_.back());
-  history_.add_fault_window(name, fault.duration);
+  history_.add_node_fault(name, fault.duration);
   if (needs_redundancy(fault.kind, node) && !history_.try_use_redundancy(node)) {
     spdlog::warn("simulation: {} only loses power, because no redundancy is left", name);
     fault.kind = kPowerLoss;
@@ -195,7 +195,7 @@ Task<> FaultInjector::inject_fault(SimulatedNode& node, const Fault& fault) {
     case kFullDisk:
       return actuator_.limit_disk_capacity(node, 1, duration);
     case kSmallDisk:
-      history_.allow_shedding();
+      history_.allow_shedding(node.get_info().name());
       return actuator_.limit_disk_capacity(
           node, node.get_disk().get_used_size() + (uint64_t{1} << random_.generate_uniform(14, 24)),
           duration);
@@ -307,7 +307,7 @@ Task<> FaultInjector::boot_with_wrong_clock(SimulatedNode& node, Fault fault) {
   constexpr Duration kMaxSynchronizationTime = 5 * kSecond;
   const Duration downtime = std::min(fault.duration / 2, 5 * kSecond);
   const Duration link_downtime = downtime + fault.link_up_delay;
-  history_.add_fault_window(node.get_info().name(), link_downtime + kMaxSynchronizationTime);
+  history_.add_node_fault(node.get_info().name(), link_downtime + kMaxSynchronizationTime);
   history_.add_boot_clock_error(fault.clock_error);
   cut_power(node, link_downtime + kMaxSynchronizationTime);
   EventLoop& loop = system_.get_control_loop();
@@ -355,7 +355,7 @@ Task<> FaultInjector::move_addresses(SimulatedNode& node, Duration duration) {
         registration_time = std::max(registration_time, start + fault.duration + kRegistrationInterval);
     }
     history_.add_outage(name, {time, registration_time + history_.get_max_start_time()});
-    history_.add_fault_window(name, registration_time - system_.get_time());
+    history_.add_node_fault(name, registration_time - system_.get_time());
   }
   return wait_for(duration + kRegistrationInterval);
 }
@@ -367,7 +367,7 @@ Task<> FaultInjector::restart_all_nodes(SimulatedNode& first_node, Duration dura
   const Duration downtime = duration / std::ssize(nodes);
   for (SimulatedNode* node : nodes) {
     spdlog::warn("simulation: restarting {}", node->get_info().name());
-    history_.add_fault_window(node->get_info().name(), downtime);
+    history_.add_node_fault(node->get_info().name(), downtime);
     co_await actuator_.stop_process(*node, downtime);
     if (!co_await system_.poll_until([&] { return is_ready(*node) || !is_member(*node); }, kMaxOperationTime))
       break;

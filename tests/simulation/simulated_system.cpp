@@ -58,11 +58,11 @@ SimulatedSystem::SimulatedSystem(Plan plan)
     }
     const int node_index = model_.get_topology().find_node_index(name);
     add_sniffer(name, node_index, addresses);
-    const auto moves_addresses = [&](const Fault& fault) {
-      return fault.kind == FaultKind::kAddressMove && std::ranges::count(fault.nodes, name) > 0;
+    const std::string standby = name + traffic::kStandbySuffix;
+    const auto needs_standby = [&](const Fault& fault) {
+      return std::ranges::count(fault.nodes, fault.kind == FaultKind::kAddressMove ? name : standby) > 0;
     };
-    if (std::ranges::any_of(plan_.faults, moves_addresses))
-      add_sniffer(name + traffic::kStandbySuffix, node_index, addresses);
+    if (std::ranges::any_of(plan_.faults, needs_standby)) add_sniffer(standby, node_index, addresses);
   }
   while (index_node_count_ < plan_.index_node_count) add_index_node();
   for (int number = 1; number <= plan_.store_node_count; ++number) add_store_node(number);

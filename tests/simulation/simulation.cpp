@@ -118,12 +118,18 @@ class Simulation {
   nlohmann::ordered_json make_result() {
     traffic::CheckReport total;
     for (const CallHistory& call : checker_.get_calls()) total.merge_report(call.get_final_report());
+    std::vector<std::string> effects;
+    for (const CallHistory& call : checker_.get_calls()) {
+      if (!call.is_touched() && !call.get_effect().empty()) effects.push_back(call.get_effect());
+    }
     return {{"seed", system_.get_plan().seed},
             {"faults", injector_.get_descriptions()},
             {"violations", report_.get_violations()},
             {"call_count", total.call_count},
             {"exact_call_count", total.exact_call_count},
             {"shed_call_count", std::ranges::count_if(checker_.get_calls(), &CallHistory::is_shed)},
+            {"touched_call_count", std::ranges::count_if(checker_.get_calls(), &CallHistory::is_touched)},
+            {"effects_on_untouched_calls", effects},
             {"observation_count", total.observation_count},
             {"withheld_observation_count", total.withheld_observation_count},
             {"dump_digest", total.dump_digest},

@@ -1,5 +1,6 @@
 """Shows the violations that are not fixed. journal/simulation.md describes each."""
 
+import re
 from pathlib import Path
 
 import pytest
@@ -26,6 +27,16 @@ def test_plan_with_a_needless_ambiguous_gap_has_no_other_violation() -> None:
 def test_call_in_progress_is_not_sealed_while_its_nodes_are_down() -> None:
     plan_file = DIRECTORY.with_name("plans") / "failure_domain_loses_power_during_failovers.5.9.json"
     assert "sealed before its end" not in run_plan(plan_file, 5)["path_counts"]
+
+
+def test_partial_partition_gives_only_needless_unknown_address_gaps() -> None:
+    violations = run_plan(DIRECTORY / "5005442.json", 5005442)["violations"]
+    assert all(re.match(r"needless_gap: \d+ x unknown_address", violation) for violation in violations)
+
+
+@EXPECTED_FAILURE
+def test_partial_partition_gives_a_call_on_an_outside_relay_no_gap() -> None:
+    assert list_failures([run_plan(DIRECTORY / "5005442.json", 5005442)]) == []
 
 
 def test_stale_sender_with_another_codec_enters_no_dump() -> None:
