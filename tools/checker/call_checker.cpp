@@ -20,6 +20,8 @@ constexpr Microseconds kMaxEvidenceDistance = 10 * kSecond;
 constexpr Microseconds kTransactionTimeout = 32 * kSecond;
 // A node captures again within this time after its outage.
 constexpr Microseconds kMaxResumeDelay = 2 * kSecond;
+// The coverage of a node ends within this time before its outage.
+constexpr Microseconds kMaxLossWindow = 2 * kSecond;
 // Possible gaps are within these times before the start and after the end of their call.
 constexpr Microseconds kPossibleGapLookback = 300 * kSecond;
 constexpr Microseconds kPossibleGapTail = 40 * kSecond;
@@ -70,8 +72,7 @@ class CallChecker {
     gaps_ = answer.gaps;
     match_packets(packets);
     check_order();
-    if (!answer.possible_gaps.empty())
-      named_nodes_ = find_named_nodes(topology_, add_capturable_packets(packets));
+    if (!answer.possible_gaps.empty()) find_named_machines(packets);
     check_possible_gaps(answer);
     check_losses(answer.gaps, answer.possible_gaps);
     for (const ReportedGap& gap : answer.gaps) check_gap(gap);
@@ -412,18 +413,22 @@ class CallChecker {
                                [&](const NodeWindow& outage) { return may_be_inside(observation, outage); });
   }
 
-  // A captured packet names its nodes even if the dump withholds it.
-  std::vector<DumpedPacket> add_capturable_packets(std::vector<DumpedPacket> packets) const {
-    for (const ExpectedObservation& observation : expected_) {
-      if (!may_be_in_outage(observation)) packets.push_back({.frame = observation.frame});
+  // A captured packet names its nodes even if the dump withholds it. An address names its usual owner, and a
+  // standby machine is named only by a packet that it has captured.
+  void find_named_machines(std::vector<DumpedPacket> packets) {
+    for (size_t index = 0; index < expected_.size(); ++index) {
+      if (is_missing(index) && may_be_in_outage(expected_[index])) continue;
+      packets.push_back({.frame = expected_[index].frame});
+      named_machines_.insert(get_machine(expected_[index]));
     }
-    return packets;
+    for (const int node : find_named_nodes(topology_, packets))
+      named_machines_.insert(topology_.get_nodes()[node].name);
   }
 
-  // A possible gap counts only during a real outage of a node that no captured packet names.
+  // A possible gap counts only during a real outage of a machine that no captured packet names.
   bool is_in_possible_gap(const ExpectedObservation& observation, const ReportedGap& gap) const {
-    return !named_nodes_.contains(topology_.get_points()[observation.tap.point_index].node_index) &&
-           may_be_inside(observation, gap.window) && may_be_in_outage(observation);
+    return !named_machines_.contains(get_machine(observation)) && may_be_inside(observation, gap.window) &&
+           may_be_in_outage(observation);
   }
 
   // The fault can be that of another node, which delays the publication of the listed one.
@@ -432,8 +437,11 @@ class CallChecker {
         std::min(answer.start, start_time_ + plan_.packets[0].time) - kPossibleGapLookback - tolerance_;
     for (const ReportedGap& gap : answer.possible_gaps) {
       const NodeWindow& window = gap.window;
+      // The end of the list's time can leave only the loss window before an outage.
+      const bool is_truncated = window.end == answer.end + kPossibleGapTail;
       const auto overlaps_window = [&](const NodeWindow& outage) {
-        return outage.start <= window.end + tolerance_ && window.start - tolerance_ <= outage.end;
+        const Microseconds margin = is_truncated && outage.node == window.node ? kMaxLossWindow : 0;
+        return outage.start <= window.end + tolerance_ + margin && window.start - tolerance_ <= outage.end;
       };
       const auto repeats_gap = [&](const ReportedGap& other) {
         return &other < &gap && other.window.node == window.node && other.reason == gap.reason &&
@@ -566,7 +574,7 @@ class CallChecker {
   Microseconds tolerance_;
 
   std::vector<ReportedGap> gaps_;
-  std::set<int> named_nodes_;  // Set only if the manifest has possible gaps.
+  std::set<std::string> named_machines_;  // Set only if the manifest has possible gaps.
   std::vector<ExpectedObservation> expected_;
   std::vector<int> dump_positions_;  // Of each expected observation.
   // A message was lost in an outage and is inside a gap. The manifest may then lack a leg.

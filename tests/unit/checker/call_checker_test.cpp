@@ -221,6 +221,31 @@ TEST_F(PossibleGapCheckTest, ExcusesNothingOnANodeThatAWithheldPacketNames) {
   EXPECT_EQ(check_dump().get_violation_count(kSilentLoss), gateway_packet_count_);
 }
 
+TEST_F(CallCheckerTest, PossibleGapExcusesAStandbyMachineOnlyIfItCapturedNothing) {
+  const Microseconds move_time = plan_.end / 2;
+  options_.standby_windows = {{"relay1", to_unix_time(move_time), kNever}};
+  const size_t lost_count = remove_packets("relay1", move_time, kNever);
+  add_outage("relay1-standby", move_time, plan_.end + 40 * kSecond);
+  add_gap("relay1-standby", move_time, plan_.end + 40 * kSecond);
+  manifest_["end"] = format_time(plan_.end);
+  manifest_["possible_gaps"] = std::exchange(manifest_["gaps"], json::array());
+  EXPECT_TRUE(check_dump().violations.empty()) << check_dump().format_json();
+  options_.outages.back().start += kSecond;
+  expect_only_violation(kSilentLoss, lost_count);
+}
+
+TEST_F(CallCheckerTest, TruncatedPossibleGapMayPrecedeTheOutageOfItsNode) {
+  const Microseconds list_end = plan_.end + 40 * kSecond;
+  manifest_["end"] = format_time(plan_.end);
+  add_outage("other", list_end + kSecond, list_end + 9 * kSecond);
+  for (const auto& [node, end, violation_count] :
+       {std::tuple("other", list_end, 0), {"other", list_end - 1, 1}, {"gw1", list_end, 1}}) {
+    add_gap(node, list_end - kSecond / 10, end);
+    manifest_["possible_gaps"] = std::exchange(manifest_["gaps"], json::array());
+    EXPECT_EQ(check_dump().get_violation_count(kNeedlessGap), violation_count) << node << " " << end;
+  }
+}
+
 TEST_F(PossibleGapCheckTest, EntryWithoutAFaultIsNeedless) {
   json& gap = manifest_["possible_gaps"].emplace_back(json(manifest_["possible_gaps"][0]));
   gap["start"] = format_time(-20 * kSecond);
