@@ -29,11 +29,16 @@ node. `Coverage.traffic` does. It starts again with each process, so a lookup al
 At first a node without any call was not listed, so that an idle sniffer that stays down would not be in every manifest. That was wrong: an unused standby gateway has
 the same record, and a retry after 503 to it was then a silent loss, where 0.4.0 gave a gap. Only a record of media without any SIP now excludes a node.
 
-## What stayed in `gaps`
+## Address moves
 
-`find_bypass_times` and `find_owner_outages` still make the sealer read all coverage for the calls with such a trace. A hop whose receiver has more packets than its sender
-is a loss that the call's records prove, so its dump must not say "No gaps", and only the coverage of all sniffers tells on which node it is. Putting that gap on the sender
-would need no such read, but would give it also when no sniffer was down, and nobody has measured how often counts differ for other causes.
+At first the sealer still read all coverage for a call whose node had an outage, or whose hop had more packets at its receiver than at its sender, and gave
+`address_moved` gaps to every sniffer that was down. With 20 nodes down that is 20 gaps for a duplicated packet. These are now possible gaps, so `gaps` and the revision depend only on the
+call's own nodes. Two alternatives were rejected by reading:
+
+- A gap on the sender of such a hop needs no other coverage, but would appear while no sniffer is down, when no capture can be missing.
+- A gap for the whole hour after a node releases any address would mark all its calls. Only media that stops on it in that time is a gap.
+
+The comparison of dialog messages between nodes is deleted, because the outage of any node that can carry SIP is listed without a trace.
 
 ## Result
 

@@ -6,9 +6,10 @@
 the gap `index_rows_lost`.
 
 **Fix.** The root leg's seal has the revision of its manifest. If the call was sealed with all its coverage and the remaining records give that revision, it
-gets no gap. A record that arrives after such a seal could still be lost unnoticed, as it can for a call that was sealed just before the third replica's time.
+gets no gap. A record that arrived after the seal can be lost too, and no remaining row shows when coverage was published. Every call that was sealed before
+the end of the loss therefore lists `index_rows_lost` as a [possible gap](../possible-gaps.md).
 
-**Test.** `LostShardTest.CallThatWasJustSealedGainsNoGapIfTwoOfItsReplicasLoseTheirDisks`.
+**Test.** `LostShardTest.CallThatWasJustSealedGainsNoGapIfTwoOfItsReplicasLoseTheirDisks` and `RecordAfterTheSealThatOnlyTwoLostReplicasHadIsInAPossibleGap`.
 
 **Cost.** 18 bytes per call.
 

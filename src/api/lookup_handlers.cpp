@@ -171,8 +171,8 @@ ApiResult handle_call_request(const ApiRequest& request, CallHandler handler) {
   RETURN_IF_ERROR(to_unavailable(lookup.status()));
   std::vector<pb::Manifest>& manifests = lookup->manifests;
   if (manifests.empty() && !lookup->is_deleted) {
-    auto new_calls =
-        backend.run_on_loop([&] { return look_up_new_call(backend.node, backend.index, identifier); });
+    auto new_calls = backend.run_on_loop(
+        [&] { return look_up_new_call(backend.node, backend.index, identifier, lookup->coverage); });
     RETURN_IF_ERROR(to_unavailable(new_calls.status()));
     manifests = *std::move(new_calls);
   }

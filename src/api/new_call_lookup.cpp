@@ -1,5 +1,6 @@
 #include "api/new_call_lookup.h"
 
+#include "api/call_lookup.h"
 #include "base/leg_id.h"
 #include "runtime/synchronization.h"
 #include "sniffer/rpc_methods.h"
@@ -19,14 +20,20 @@ Task<bool> has_pending_call(Peers& peers, std::string node, pb::PendingCallReque
   co_return response.ok() && response->is_pending();
 }
 
-Task<bool> is_pending_on_any_sniffer(NodeContext& context, uint64_t call_id_hash) {
+// The answer `not_found` lists the time since a lagging node's last coverage as an outage.
+bool may_have_new_call(const NodeCoverage& node, Timestamp now) {
+  return !node.has_only_media && node.sniffer_until > now &&
+         (node.covered_until == 0 || now - node.covered_until <= kMaxNormalIndexLag);
+}
+
+Task<bool> is_pending_on_any_sniffer(NodeContext& context, const std::vector<NodeCoverage>& coverage,
+                                     uint64_t call_id_hash) {
   pb::PendingCallRequest request;
   request.set_call_id_hash(call_id_hash);
   TaskGroup<bool> requests(context.loop);
-  const std::shared_ptr<const ClusterView> view = context.membership.get_view();
-  for (const pb::NodeInfo& node : view->get_nodes()) {
-    if (node.is_sniffer() && !node.is_decommissioned() && !context.peers.is_suspected(node.name()))
-      requests.add_task(has_pending_call(context.peers, node.name(), request));
+  for (const NodeCoverage& node : coverage) {
+    if (may_have_new_call(node, context.clock.get_time()) && !context.peers.is_suspected(node.node))
+      requests.add_task(has_pending_call(context.peers, node.node, request));
   }
   const Timestamp deadline = context.loop.get_monotonic_time() + kResponseTimeout;
   while (const std::optional<bool> is_pending = co_await requests.take_next(
@@ -39,11 +46,12 @@ Task<bool> is_pending_on_any_sniffer(NodeContext& context, uint64_t call_id_hash
 }  // namespace
 
 Task<StatusOr<std::vector<pb::Manifest>>> look_up_new_call(NodeContext& context, IndexClient& index,
-                                                           std::string call_id) {
+                                                           std::string call_id,
+                                                           std::vector<NodeCoverage> coverage) {
   const Timestamp deadline = context.loop.get_monotonic_time() + kPublicationTimeout;
   // The index is read afterwards in any case, because a record may have just reached it.
   const bool is_pending =
-      co_await is_pending_on_any_sniffer(context, hash_call_id(call_id, context.hash_key));
+      co_await is_pending_on_any_sniffer(context, coverage, hash_call_id(call_id, context.hash_key));
   while (true) {
     CO_ASSIGN_OR_RETURN(std::vector<pb::Manifest> manifests, co_await index.find_calls(call_id));
     if (!manifests.empty() || !is_pending || context.loop.get_monotonic_time() >= deadline)

@@ -13,7 +13,6 @@
 #include "manifest/manifest.h"
 #include "manifest/possible_gaps.h"
 #include "manifest/restored_records.h"
-#include "manifest/takeovers.h"
 #include "manifest/timeouts.h"
 #include "manifest/unstored_capture.h"
 #include "manifest/withheld_packets.h"
@@ -233,8 +232,8 @@ void require_coverage(const Call& call, const std::set<std::string>& nodes, cons
 }
 
 // A node forgets its traffic when it restarts, so the rows of earlier days may have to show it.
-void add_possible_gaps(const Call& call, const CoverageSnapshot& coverage, CallEvaluation& evaluation,
-                       EvaluatedCall& result) {
+void add_possible_gaps(const RowSet& legs, const Call& call, const CoverageSnapshot& coverage,
+                       CallEvaluation& evaluation, EvaluatedCall& result) {
   const CoverageTable& table = coverage.timelines.get_table(get_timeline(call));
   const int64_t last_day = call.get_start() / kDay;
   std::set<std::string> keys;
@@ -246,6 +245,8 @@ void add_possible_gaps(const Call& call, const CoverageSnapshot& coverage, CallE
   require_coverage_keys(std::move(keys), coverage, evaluation);
   for (pb::ManifestGap& gap : find_possible_gaps(call, result.end, table, result.manifest, coverage.time))
     *result.manifest.add_possible_gaps() = std::move(gap);
+  if (std::optional<pb::ManifestGap> gap = find_late_row_loss(legs, call, result.manifest))
+    *result.manifest.add_possible_gaps() = *std::move(gap);
 }
 
 // Advances the open `end` to `progress`, unless the call is due even then.
@@ -278,19 +279,12 @@ void adjust_open_end(const Call& call, const CoverageSnapshot& coverage, CallEnd
   postpone_seal(call, coverage, find_last_progress(call, end, table, media), end);
 }
 
-// Finds the end, and requires the coverage of all sniffers if any may have replaced a node of the call.
 CallEnd evaluate_end(const Call& call, const CoverageSnapshot& coverage, CallEvaluation& evaluation) {
   const CoverageTable& table = coverage.timelines.get_table(get_timeline(call));
   CallEnd end = find_call_end(call, table);
   if (end.is_open && find_seal_time(call) == 0) {
     adjust_open_end(call, coverage, end, evaluation);
     postpone_seal(call, coverage, find_unstored_progress(call, end, table), end);
-  }
-  const bool has_gap_list = find_seal_time(call) != 0 || is_ready_to_seal(call, end, coverage, table);
-  if ((has_gap_list && !find_owner_outages(call, end, table).is_empty()) ||
-      !find_bypass_times(call, end, table).is_empty()) {
-    const auto nodes = std::views::keys(table);
-    require_coverage(call, {nodes.begin(), nodes.end()}, coverage, evaluation);
   }
   return end;
 }
@@ -538,7 +532,7 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
       if (!evaluation.needs_coverage) result.end = evaluate_end(call, coverage, evaluation);
       if (!evaluation.needs_coverage) complete_evaluation(legs, call, coverage, scope, cache, arena, result);
       if (!evaluation.needs_coverage && lists_possible_gaps)
-        add_possible_gaps(call, coverage, evaluation, result);
+        add_possible_gaps(legs, call, coverage, evaluation, result);
       result.manifest.set_is_kept(is_kept);
       // A seal on the timeout needs the state of the replicas of all the call's shards.
       evaluation.needs_coverage |= !result.is_final() && is_past_seal_timeout(call, result.end, coverage) &&

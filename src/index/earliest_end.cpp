@@ -21,14 +21,17 @@ std::optional<EarliestEnd> find_earliest_end(std::string_view values) {
   std::vector<pb::Record> states;
   std::set<std::string> nodes;
   Timestamp last_media = 0;
+  bool has_link = false;
   pb::Record record;
   for (const std::string_view value : split_values(values)) {
     const pb::Record::FactCase fact = read_record_header(value).fact;
     if (fact == pb::Record::kShed || fact == pb::Record::kSeal || fact == pb::Record::kDeletion)
       return std::nullopt;
-    if (fact != pb::Record::kLegState && fact != pb::Record::kFragment) continue;
+    has_link |= fact == pb::Record::kLink;
+    if (fact != pb::Record::kLegState && fact != pb::Record::kFragment && fact != pb::Record::kExpectation)
+      continue;
     if (!record.ParseFromArray(value.data(), value.size())) continue;
-    nodes.insert(record.node());
+    nodes.insert(record.has_expectation() ? record.expectation().expected_node() : record.node());
     if (record.has_leg_state()) states.push_back(record);
     if (const pb::FragmentRecord& fragment = record.fragment(); fragment.has_last_media_offset())
       last_media = std::max(last_media, get_slice_start(fragment.slice()) + fragment.last_media_offset());
@@ -42,8 +45,12 @@ std::optional<EarliestEnd> find_earliest_end(std::string_view values) {
   const auto may_supersede_first = [&](const pb::Record& other) { return may_supersede(other, first); };
   if (state.is_start_missed() || (!has_ended && std::ranges::any_of(states, may_supersede_first)))
     return std::nullopt;
-  return EarliestEnd{has_ended ? state.end() : std::max(get_signaling_time(first), last_media), has_ended,
-                     state.start(), first.node(), std::move(nodes)};
+  return EarliestEnd{has_ended ? state.end() : std::max(get_signaling_time(first), last_media),
+                     has_ended,
+                     state.start(),
+                     first.node(),
+                     std::move(nodes),
+                     has_link};
 }
 
 }  // namespace callcap

@@ -12,6 +12,7 @@ struct EarliestEnd {
   Timestamp start = 0;
   std::string signaling_node;
   std::set<std::string> nodes;  // Some of the call's nodes, with `signaling_node`.
+  bool has_link = false;        // Another leg can have further nodes.
 };
 
 // Much cheaper than find_call_end, and needs no other leg. Returns nothing for an unusual row.

@@ -33,7 +33,8 @@ NodeCoverage summarize_coverage(const CoverageTable& table, const std::string& n
   const CallCoverage coverage(table, node, kMaxTimestamp, kAllShards);
   NodeCoverage summary{.node = node,
                        .covered_until = coverage.get_published_until(),
-                       .sniffer_until = table.at(node).membership.end};
+                       .sniffer_until = table.at(node).membership.end,
+                       .has_only_media = find_traffic(table.at(node)) == pb::Coverage::MEDIA};
   if (summary.covered_until == 0) return summary;
   const Timestamp start =
       std::max(retention_start, coverage.get_expected_range(table.at(node).membership).start);

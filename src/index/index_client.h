@@ -52,6 +52,7 @@ struct NodeCoverage {
   Timestamp sniffer_until = kMaxTimestamp;  // When the node lost the sniffer role or was decommissioned.
   std::vector<pb::ManifestGap> outages;     // Within the retention period, newest first.
   Timestamp retention_horizon = 0;  // Of the index. It is later than the node's after a raised retention.
+  bool has_only_media = false;      // It has carried calls, and none of their SIP.
 };
 
 // Reads and modifies the index with quorums. Used on the event loop only. A missing quorum gives Unavailable,

@@ -66,6 +66,21 @@ void add_row_loss_gap(Call& call, google::protobuf::Arena& arena) {
   call.legs.front().records.push_back(&record);
 }
 
+std::optional<pb::ManifestGap> find_late_row_loss(const RowSet& legs, const Call& call,
+                                                  const pb::Manifest& manifest) {
+  const std::string reason = get_gap_reason_name(GapReason::kIndexRowsLost);
+  if (manifest.state() != pb::Manifest::SEALED ||
+      std::ranges::count(manifest.gaps(), reason, &pb::ManifestGap::reason) > 0 ||
+      !may_have_lost_rows(legs, {manifest.sealed_at(), kMaxTimestamp}, call))
+    return std::nullopt;
+  pb::ManifestGap gap;
+  gap.set_node(*call.get_nodes().begin());
+  *gap.mutable_range() = to_proto(TimeRange{call.get_start(), manifest.end() + kTailDuration});
+  gap.set_reason(reason);
+  gap.set_message("the index may have lost records that any node published after the seal");
+  return gap;
+}
+
 std::string make_keep_marker_key(const LegId& leg) {
   return fmt::format("{}{:016x}", kKeepMarkerKeyPrefix, leg.call_id_hash);
 }

@@ -28,6 +28,9 @@ bool may_have_lost_rows(const RowSet& legs, TimeRange write_times, const Call& c
 Timestamp find_revision_time(const Call& call, const std::optional<LatePublication>& publication,
                              std::string_view revision);
 void add_row_loss_gap(Call& call, google::protobuf::Arena& arena);
+// Returns the possible gap of a call that may have had a record after its seal, which the index has lost.
+std::optional<pb::ManifestGap> find_late_row_loss(const RowSet& legs, const Call& call,
+                                                  const pb::Manifest& manifest);
 
 // The catalog key that shows, also after the loss of its rows, that a call with the Call-ID of `leg` was
 // kept.

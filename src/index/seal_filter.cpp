@@ -16,6 +16,7 @@ constexpr size_t kMaxLegCountPerShard = 4096;
 SealFilter::Selection SealFilter::select_legs(const std::vector<LegId>& due_legs, Timestamp now) {
   coverage_.clear();
   Selection selection;
+  std::vector<LegId> other_legs;
   std::array<size_t, kShardCount> leg_counts{};
   const auto is_pending = [&](const Wait& wait) { return now < wait.deadline && !is_covered(wait, now); };
   for (const LegId& leg : due_legs) {
@@ -29,11 +30,15 @@ SealFilter::Selection SealFilter::select_legs(const std::vector<LegId>& due_legs
       rows_.get_unsealed_legs().set_due_time(leg, wait->end + kTailDuration);
       waits_[leg] = *std::move(wait);
     } else {
-      selection.legs.push_back(leg);
-      selection.has_uncovered_leg |= wait && !is_covered(*wait, now);
+      (wait && !wait->may_lack_nodes ? selection.legs : other_legs).push_back(leg);
+      if (!wait) continue;
+      selection.has_uncovered_leg |= !is_covered(*wait, now);
+      selection.nodes.merge(wait->nodes);
     }
   }
   absl::erase_if(waits_, [&](const auto& entry) { return now >= entry.second.deadline; });
+  selection.known_leg_count = selection.legs.size();
+  std::ranges::copy(other_legs, std::back_inserter(selection.legs));
   return selection;
 }
 
@@ -51,8 +56,12 @@ std::optional<SealFilter::Wait> SealFilter::estimate_wait(const LegId& leg, Time
                               .get_signaling_ranges()
                               .get_complement({end->start, end->time});
   const Timestamp time = missed.is_empty() ? end->time : missed.get_ranges().front().start;
-  return Wait{time, end->has_ended && missed.is_empty(), time + kMaxEstimatedWait, std::move(end->nodes),
-              get_leg_shard(leg)};
+  return Wait{time,
+              end->has_ended && missed.is_empty(),
+              time + kMaxEstimatedWait,
+              std::move(end->nodes),
+              get_leg_shard(leg),
+              end->has_link};
 }
 
 bool SealFilter::is_covered(const Wait& wait, Timestamp now) {

@@ -11,12 +11,14 @@ class SealFilter {
  public:
   struct Selection {
     std::vector<LegId> legs;
+    std::set<std::string> nodes;     // The known nodes of their calls.
+    size_t known_leg_count = 0;      // The calls of this many first `legs` are unlikely to have other nodes.
     bool has_uncovered_leg = false;  // One of `legs` may have to be sealed on the timeout.
   };
 
   explicit SealFilter(RowStore& rows) : rows_(rows) {}
 
-  // Returns those of `due_legs` whose call may be ready, in the same order. Blocks.
+  // Returns those of `due_legs` whose call may be ready. Blocks.
   Selection select_legs(const std::vector<LegId>& due_legs, Timestamp now);
   // Holds `leg` back until the coverage of its call's window, or its timeout, arrives.
   void add_ended_call(const LegId& leg, Timestamp end, std::set<std::string> nodes, ShardMask shards);
@@ -28,6 +30,7 @@ class SealFilter {
     Timestamp deadline = 0;
     std::set<std::string> nodes;
     ShardMask shards = 0;
+    bool may_lack_nodes = false;
   };
 
   std::optional<Wait> estimate_wait(const LegId& leg, Timestamp now);

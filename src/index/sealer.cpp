@@ -21,8 +21,6 @@ constexpr Duration kOpenCallCheckInterval = 30 * kSecond;
 constexpr Duration kPromisedSealDelay = 60 * kSecond;
 constexpr size_t kBatchLegCount = 128;
 constexpr size_t kConcurrentBatchCount = 4;
-// Reading a call a second time costs as much as reading the coverage of this many nodes.
-constexpr size_t kNodeCountPerCallRead = 16;
 
 }  // namespace
 
@@ -59,8 +57,11 @@ Task<> Sealer::seal_due_calls() {
   coverage->complete_until = complete_until_;
 
   TaskGroup<Status> batches(context_.loop);
+  // A batch is read again if any of its calls has a further node.
+  const auto known_end = legs.begin() + selection.known_leg_count;
   for (auto first = legs.begin(); first != legs.end();) {
-    const auto last = first + std::min<size_t>(kBatchLegCount, legs.end() - first);
+    const auto last =
+        first + std::min<size_t>(kBatchLegCount, (first < known_end ? known_end : legs.end()) - first);
     batches.add_task(seal_legs({first, last}, *coverage));
     first = last;
     if (batches.get_pending_count() == kConcurrentBatchCount) co_await batches.take_next();
@@ -95,17 +96,13 @@ Task<> Sealer::update_complete_time() {
   is_updating_complete_time_ = false;
 }
 
-// Reads nothing for a few legs, whose first read then names the coverage that they need.
+// The first read of a call with further nodes names the coverage that it needs.
 Task<StatusOr<CoverageSnapshot>> Sealer::read_recent_coverage(const SealFilter::Selection& selection) {
   const Timestamp now = context_.clock.get_time();
-  const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
-  if (std::cmp_less(selection.legs.size() * kNodeCountPerCallRead, view->get_nodes().size()))
-    co_return CoverageSnapshot{.time = now};
+  if (selection.nodes.empty()) co_return CoverageSnapshot{.time = now};
   std::set<std::string> keys;
-  for (const pb::NodeInfo& node : view->get_nodes()) {
-    if (node.is_sniffer())
-      std::ranges::move(list_recent_coverage_keys(node.name(), now), std::inserter(keys, keys.end()));
-  }
+  for (const std::string& node : selection.nodes)
+    std::ranges::move(list_recent_coverage_keys(node, now), std::inserter(keys, keys.end()));
   ShardMask shards = selection.has_uncovered_leg ? kAllShards : 0;
   for (const LegId& leg : selection.legs) shards |= get_leg_shard(leg);
   CO_ASSIGN_OR_RETURN(CoverageSnapshot coverage, co_await reader_.read_coverage(std::move(keys), shards));

@@ -153,6 +153,16 @@ Timestamp find_first_covered_time(const CoverageTable& table) {
   return time;
 }
 
+pb::Coverage::Traffic find_traffic(const CoverageHistory& history) {
+  pb::Coverage::Traffic traffic = pb::Coverage::NO_CALL;
+  for (const pb::Coverage& entry : history.entries) {
+    // Release 0.4.0 wrote only `sip_role`.
+    traffic =
+        std::max(traffic, entry.sip_role() == pb::Coverage::UNKNOWN ? entry.traffic() : pb::Coverage::SIP);
+  }
+  return traffic;
+}
+
 CallCoverage::CallCoverage(const CoverageTable& table, std::string_view node, Timestamp call_start,
                            ShardMask call_shards)
     : node_(node) {

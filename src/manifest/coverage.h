@@ -53,6 +53,8 @@ pb::Coverage make_unstored_report(pb::Coverage coverage);
 void add_coverage_entry(CoverageTable& table, pb::Coverage entry);
 // Returns kMaxTimestamp if `table` has no entry.
 Timestamp find_first_covered_time(const CoverageTable& table);
+// Returns what a node has had in the time of `history`. Only MEDIA shows that it gets no SIP.
+pb::Coverage::Traffic find_traffic(const CoverageHistory& history);
 
 // The part of one node's coverage that counts for one call. The table must outlive it.
 class CallCoverage {

@@ -264,6 +264,20 @@ class GapFinder {
     }
   }
 
+  // The node that has the address is unknown, and is a possible gap if its sniffer is down.
+  void add_released_address_gaps() {
+    for (const auto& [node, coverage] : nodes_) {
+      const RangeSet released = coverage.get_release_ranges().get_intersection(window_);
+      if (released.is_empty()) continue;
+      const RangeSet missing =
+          released & find_media_silences(call_, node, end_.is_observed() ? end_.time : window_.end);
+      for (const TimeRange& range : missing.get_ranges()) {
+        gaps_.add_gap(node, range, get_gap_reason_name(GapReason::kAddressMoved),
+                      fmt::format("{} released an address, and the call's media stopped there", node));
+      }
+    }
+  }
+
   // Adds a gap on the call's nodes, or on all nodes if `may_hide_leg`, because a hidden leg can be on any.
   void add_call_gap(TimeRange range, bool may_hide_leg, GapReason reason, const std::string& message) {
     add_named_call_gap(range, may_hide_leg, get_gap_reason_name(reason), message);
@@ -542,6 +556,7 @@ std::vector<pb::ManifestGap> find_gaps_until(const Call& call, const CallEnd& en
   // The outage of a node that may not have carried the call needs no entry inside a gap on all nodes.
   finder.add_coverage_gaps(kMaxClockDifference, NodeSelection::kPossible);
   finder.add_takeover_gaps();
+  finder.add_released_address_gaps();
   if (call.has_deleted_leg) {
     finder.add_call_gap({call.get_start() - kMaxHiddenDuration, end.time + kMaxHiddenDuration},
                         /*may_hide_leg=*/true, GapReason::kDeleted, "a leg of the call was deleted");

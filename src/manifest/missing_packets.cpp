@@ -81,33 +81,6 @@ class HopEnd {
   bool is_sender_ = false;
 };
 
-bool is_sip_hop(const CallLeg& leg, const std::string& node) {
-  return std::ranges::any_of(leg.records, [&](const pb::Record* record) {
-    return record->expectation().sees_sip() && record->expectation().expected_node() == node;
-  });
-}
-
-// True if a node received a message in a dialog of `leg` from the address of another, and no node sent it.
-bool has_message_without_sender(const CallLeg& leg, const std::set<std::string>& nodes) {
-  std::set<uint32_t> sent_keys;
-  for (const pb::Record* record : leg.states) {
-    if (!record->leg_state().has_dialog_messages() || !nodes.contains(record->node())) return false;
-    const auto& keys = record->leg_state().dialog_messages().sent_keys();
-    sent_keys.insert(keys.begin(), keys.end());
-  }
-  const auto lacks_sender = [&](const pb::Record* record) {
-    return std::ranges::any_of(record->leg_state().dialog_messages().received_keys(),
-                               [&](uint32_t key) { return !sent_keys.contains(key); });
-  };
-  // A hop that has an outage, or has yet to publish, explains the message.
-  const auto expects_uncovered_hop = [&](const pb::Record* record) {
-    return record->expectation().sees_sip() && !nodes.contains(record->expectation().expected_node()) &&
-           record->expectation().alternative_nodes().empty();
-  };
-  return leg.states.size() > 1 && std::ranges::any_of(leg.states, lacks_sender) &&
-         std::ranges::none_of(leg.records, expects_uncovered_hop);
-}
-
 }  // namespace
 
 bool has_withheld_packets(const Call& call, const std::string& node) {
@@ -187,26 +160,6 @@ RangeSet find_hop_mismatches(const Call& call, const std::set<std::string>& node
     }
   }
   mismatches.add_ranges(find_absent_streams(call, nodes, Direction::kEgress));
-  return mismatches;
-}
-
-RangeSet find_signaling_mismatches(const Call& call, const CallEnd& end, const std::set<std::string>& nodes) {
-  RangeSet mismatches;
-  for (const CallLeg& leg : call.legs) {
-    if (has_message_without_sender(leg, nodes)) mismatches.add_range({leg.start, end.time});
-    for (const pb::Record* record : leg.states) {
-      const pb::LegRecord& state = record->leg_state();
-      if (!state.is_start_missed() && state.end() != 0) continue;
-      if (!nodes.contains(record->node()) || !is_sip_hop(leg, record->node())) continue;
-      for (const pb::Record* other_record : leg.states) {
-        const pb::LegRecord& other = other_record->leg_state();
-        if (state.is_start_missed() && !other.is_start_missed() && other.start() < state.start())
-          mismatches.add_range(widen_range({other.start(), state.start()}, kHopMargin));
-        if (state.end() == 0 && other.end() != 0 && end.is_observed())
-          mismatches.add_range(widen_range({other.end(), other.end()}, kMoveMargin));
-      }
-    }
-  }
   return mismatches;
 }
 

@@ -18,8 +18,4 @@ RangeSet find_absent_streams(const Call& call, const std::set<std::string>& node
 // Returns the times at which the sender of a hop between `nodes` lacks packets that its receiver captured.
 RangeSet find_hop_mismatches(const Call& call, const std::set<std::string>& nodes);
 
-// Returns the times at which a SIP hop among `nodes` can have missed the start or the end of a leg, or a
-// message in its dialog, that another node captured.
-RangeSet find_signaling_mismatches(const Call& call, const CallEnd& end, const std::set<std::string>& nodes);
-
 }  // namespace callcap

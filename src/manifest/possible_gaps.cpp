@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "base/range_algebra.h"
-#include "manifest/missing_packets.h"
 #include "manifest/takeovers.h"
 #include "manifest/timeouts.h"
 #include "records/conversions.h"
@@ -17,16 +16,6 @@ constexpr Duration kMaxRetryDelay = 40 * kSecond;
 
 Timestamp get_window_end(const pb::Manifest& manifest, Timestamp now) {
   return manifest.end() == 0 ? now : manifest.end() + kMaxRetryDelay;
-}
-
-pb::Coverage::Traffic find_traffic(const CoverageHistory& history) {
-  pb::Coverage::Traffic traffic = pb::Coverage::NO_CALL;
-  for (const pb::Coverage& entry : history.entries) {
-    // Release 0.4.0 wrote only `sip_role`.
-    traffic =
-        std::max(traffic, entry.sip_role() == pb::Coverage::UNKNOWN ? entry.traffic() : pb::Coverage::SIP);
-  }
-  return traffic;
 }
 
 // The times around a call at which one node did not capture all packets.
@@ -65,13 +54,6 @@ std::vector<NodeOutages> list_outages(const Call& call, const pb::Manifest& mani
   return outages;
 }
 
-RangeSet find_lost_packet_times(const Call& call) {
-  RangeSet times;
-  for (const pb::Record* record : call.get_records(pb::Record::kStream))
-    times.add_ranges(find_sequence_losses(record->stream()));
-  return times;
-}
-
 RangeSet get_gap_ranges(const pb::Manifest& manifest, const std::string& node) {
   RangeSet ranges;
   for (const pb::ManifestGap& gap : manifest.gaps()) {
@@ -89,8 +71,7 @@ std::vector<pb::ManifestGap> find_hiding_outages(const Call& call, const CallEnd
   RangeSet hidden_leg_times;
   for (const NodeOutages& outages : all_outages)
     hidden_leg_times.add_ranges(outages.find_signaling_outages());
-  const RangeSet lost_packet_times = find_lost_packet_times(call);
-  const RangeSet unverified_times = find_unverified_times(call, end, coverage);
+  const RangeSet move_times = find_possible_move_times(call, end, coverage);
 
   std::vector<pb::ManifestGap> gaps;
   for (const NodeOutages& outages : all_outages) {
@@ -105,8 +86,8 @@ std::vector<pb::ManifestGap> find_hiding_outages(const Call& call, const CallEnd
         part = "another attempt or hop of the call";
       } else if (overlaps_outage(hidden_leg_times)) {
         part = "the media of an attempt or hop that another outage hides";
-      } else if (overlaps_outage(unverified_times) || overlaps_outage(lost_packet_times)) {
-        part = "an address of the call for a short time";
+      } else if (overlaps_outage(move_times)) {
+        part = "an address of the call";
       }
       if (!part || gap_ranges.contains_range(outage)) continue;
       // An outage with several causes has the reason of one.

@@ -116,6 +116,13 @@ std::map<std::string, RangeSet> find_standby_windows(const Call& call, const Cal
   return windows;
 }
 
+RangeSet find_media_silences(const Call& call, std::string_view node, Timestamp end) {
+  const MediaTimes times = find_media_times(call);
+  const auto media = times.find(node);
+  if (media == times.end() || media->second.is_empty()) return {};
+  return find_silences(media->second, {get_enclosing_range(media->second).start, end});
+}
+
 Timestamp find_last_state_of_other_owner(const Call& call, std::string_view node) {
   std::set<std::string_view> owners;
   for (const pb::Record* record : call.get_records(pb::Record::kExpectation)) {

@@ -15,4 +15,7 @@ Timestamp find_last_state_of_other_owner(const Call& call, std::string_view node
 // Returns the nodes that share a media address of the call with `node` by `time`.
 std::set<std::string_view> find_alternative_nodes(const Call& call, std::string_view node, Timestamp time);
 
+// Returns the times from the call's first media on `node` until `end` in which it had none there.
+RangeSet find_media_silences(const Call& call, std::string_view node, Timestamp end);
+
 }  // namespace callcap

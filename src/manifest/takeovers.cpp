@@ -144,8 +144,8 @@ RangeSet find_uncounted_media(const Call& call, const CoverageTable& coverage) {
   return uncounted;
 }
 
-}  // namespace
-
+// Returns the times at which a node of the call was not capturing, and so may have lost an address unnoticed,
+// or had lost one to an unknown node.
 RangeSet find_owner_outages(const Call& call, const CallEnd& end, const CoverageTable& coverage) {
   const TimeRange window = {
       call.get_start(),
@@ -162,26 +162,22 @@ RangeSet find_owner_outages(const Call& call, const CallEnd& end, const Coverage
   return outages;
 }
 
-RangeSet find_bypass_times(const Call& call, const CallEnd& end, const CoverageTable& coverage) {
-  const TimeRange window = {call.get_start(), end.time + kMediaTrailDuration};
-  // The records of two nodes are comparable only once both have captured and published the whole call.
-  std::set<std::string> nodes = call.get_nodes();
-  std::erase_if(nodes, [&](const std::string& node) {
-    return !is_published_until(coverage, {node}, call.get_shards(), window.end + kSliceDuration) ||
-           !CallCoverage(coverage, node, call.get_start(), call.get_shards())
-                .get_captured_ranges()
-                .contains_range(window);
-  });
-  RangeSet times = find_hop_mismatches(call, nodes);
-  times.add_ranges(find_signaling_mismatches(call, end, nodes));
-  return times.get_intersection(window);
-}
-
+// Returns the times at which an outage of a node of the call, at any time, can hide that it lacks packets.
 RangeSet find_unverified_times(const Call& call, const CallEnd& end, const CoverageTable& coverage) {
-  if (find_owner_outages(call, end, coverage).is_empty()) return {};
   RangeSet times = find_hop_mismatches(call, call.get_nodes());
   times.add_ranges(find_uncounted_media(call, coverage));
   return times.get_intersection({call.get_start(), end.time + kMediaTrailDuration});
+}
+
+}  // namespace
+
+RangeSet find_possible_move_times(const Call& call, const CallEnd& end, const CoverageTable& coverage) {
+  RangeSet times = find_owner_outages(call, end, coverage);
+  times.add_ranges(times.is_empty() ? find_hop_mismatches(call, call.get_nodes())
+                                    : find_unverified_times(call, end, coverage));
+  for (const pb::Record* record : call.get_records(pb::Record::kStream))
+    times.add_ranges(find_sequence_losses(record->stream()));
+  return times;
 }
 
 RangesByNode find_reported_takeovers(const Call& call, const CallEnd& end, const CoverageTable& coverage) {
@@ -197,21 +193,21 @@ RangesByNode find_reported_takeovers(const Call& call, const CallEnd& end, const
 RangesByNode find_possible_takeovers(const Call& call, const CallEnd& end, const CoverageTable& coverage) {
   RangesByNode takeovers = find_reported_takeovers(call, end, coverage);
   const RangeSet outages = find_owner_outages(call, end, coverage);
-  const RangeSet bypass_times = find_bypass_times(call, end, coverage);
-  if (outages.is_empty() && bypass_times.is_empty()) return takeovers;
+  if (outages.is_empty()) return takeovers;
   const RangeSet unverified_times = find_unverified_times(call, end, coverage);
-  for (const auto& [node, history] : coverage) {
+  for (const std::string& node : call.get_nodes()) {
+    const auto history = coverage.find(node);
+    if (history == coverage.end()) continue;
+    const TimeRange membership = history->second.membership;
     const CallCoverage node_coverage(coverage, node, kMaxTimestamp, call.get_shards());
-    RangeSet times = bypass_times;
     // The outage itself explains `unverified_times`, so they count only for a node that shares an address.
-    if (!unverified_times.is_empty() && !find_alternative_nodes(call, node, end.time + kTailDuration).empty())
-      times.add_ranges(unverified_times);
-    takeovers[node].add_ranges(times.get_intersection(history.membership) -
-                               node_coverage.get_captured_ranges());
+    if (!find_alternative_nodes(call, node, end.time + kTailDuration).empty())
+      takeovers[node].add_ranges(unverified_times.get_intersection(membership) -
+                                 node_coverage.get_captured_ranges());
     for (const TimeRange& outage : outages.get_ranges()) {
       const Timestamp earliest_move = std::max(call.get_start(), outage.start - kMaxReleaseDelay);
       const RangeSet missing = node_coverage.get_captured_ranges().get_complement(
-          intersect_ranges(history.membership, {earliest_move, outage.end}));
+          intersect_ranges(membership, {earliest_move, outage.end}));
       for (const TimeRange& range : missing.get_ranges()) {
         if (range.overlaps(outage)) takeovers[node].add_range(range);
       }

@@ -386,5 +386,32 @@ TEST_F(LostShardTest, CallThatWasJustSealedGainsNoGapIfTwoOfItsReplicasLoseTheir
   EXPECT_EQ(find_call("call").revision(), first.revision());
 }
 
+TEST_F(LostShardTest, RecordAfterTheSealThatOnlyTwoLostReplicasHadIsInAPossibleGap) {
+  start_cluster();
+  const TestLeg leg = make_leg("call");
+  publish_call(leg);
+  cluster->run_for(3 * kMinute);
+  const pb::Manifest first = find_call("call");
+  EXPECT_THAT(first.possible_gaps(), testing::IsEmpty());
+  cluster->set_node_isolated("index3", true);
+  get_publisher("relay").publish_record(leg.make_fragment("relay", first.end() + 10 * kSecond));
+  cluster->run_for(10 * kSecond);
+  ASSERT_GT(find_call("call").packet_count(), first.packet_count());
+  // The publisher would otherwise still deliver the record to the third replica.
+  restart_with_disk("relay", {});
+  for (const char* node : {"index1", "index2"}) restart_with_disk(node, {});
+  cluster->set_node_isolated("index3", false);
+  cluster->run_for(2 * kMinute);
+  const pb::Manifest last = find_call("call");
+  ASSERT_EQ(last.packet_count(), first.packet_count());
+  ASSERT_EQ(last.possible_gaps_size(), 1);
+  EXPECT_EQ(last.possible_gaps(0).reason(), "index_rows_lost");
+  EXPECT_TRUE(from_proto(last.possible_gaps(0).range()).contains(first.end() + 10 * kSecond));
+
+  publish_call(make_leg("later"));
+  cluster->run_for(2 * kMinute);
+  EXPECT_THAT(find_call("later").possible_gaps(), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace callcap

@@ -436,23 +436,21 @@ TEST_F(ManifestTest, OneMissingSequenceNumberGivesGapOnlyOnStandbyWithoutCoverag
   EXPECT_THAT(describe_gaps(build_single_manifest()), ElementsAre("other node_down 10 20"));
 }
 
-TEST_F(ManifestTest, PacketThatItsSenderLacksGivesGapOnAnyNodeWithoutCoverage) {
+TEST_F(ManifestTest, PacketThatTheSenderOfAHopLacksIsAPossibleGapOfARelayThatIsDown) {
   add_answered_call(30);
   add_bye(30);
   add_rtp_stream("gateway", 1400, 0);
   pb::StreamRecord& stream = add_rtp_stream("relay", 1399, 1);
-  EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
-  set_coverage("other", {{-1000, 10}, {20, 20000}});
-  stream.set_direction(static_cast<uint32_t>(Direction::kIngress));
-  EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
   stream.set_direction(static_cast<uint32_t>(Direction::kEgress));
-  EXPECT_THAT(describe_gaps(build_single_manifest()), ElementsAre("other address_moved 10 20"));
+  EXPECT_THAT(describe_possible_gaps(), IsEmpty());
+  set_coverage("other", {{-1000, 10}, {20, 29}, {30, 20000}});
+  set_traffic("other", pb::Coverage::MEDIA);
+  EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
+  EXPECT_THAT(describe_possible_gaps(), ElementsAre("other node_down 10 20", "other node_down 29 30"));
 
   // Without a missing sequence number, only the first or the last packet can be missing.
   stream.set_lost_packet_count(0);
-  EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
-  set_coverage("other", {{-1000, 29}, {30, 20000}});
-  EXPECT_THAT(describe_gaps(build_single_manifest()), ElementsAre("other address_moved 29 30"));
+  EXPECT_THAT(describe_possible_gaps(), ElementsAre("other node_down 29 30"));
 }
 
 // The relay sends RTP to the gateway. The node "other" is down from second 10 to 20.
@@ -485,6 +483,13 @@ class ShortMoveTest : public ManifestTest {
     records.insert(records.begin(), {leg.make_receipt("other", 7), expectation});
   }
 
+  // "other" is a relay, which only a trace of a move makes relevant.
+  bool has_possible_gap_on_other() {
+    set_traffic("other", pb::Coverage::MEDIA);
+    EXPECT_FALSE(has_gap_on_other());
+    return describe_possible_gaps() == std::vector<std::string>{"other node_down 10 20"};
+  }
+
   bool has_gap_on_other() {
     const pb::Manifest manifest = build_single_manifest();
     return std::ranges::any_of(manifest.gaps(), [](const pb::ManifestGap& gap) {
@@ -493,13 +498,13 @@ class ShortMoveTest : public ManifestTest {
   }
 };
 
-TEST_F(ShortMoveTest, StreamThatItsSenderLacksEntirelyGivesGap) {
-  EXPECT_FALSE(has_gap_on_other());
+TEST_F(ShortMoveTest, StreamThatItsSenderLacksEntirelyGivesAPossibleGap) {
+  EXPECT_FALSE(has_possible_gap_on_other());
   add_stream("gateway", "relay", "rtcp", 1);
-  EXPECT_TRUE(has_gap_on_other());
+  EXPECT_TRUE(has_possible_gap_on_other());
   add_stream("relay", "relay", "rtcp", 1)
       .set_destination(encode_endpoint({*parse_ip_address("198.18.9.9"), 1}));
-  EXPECT_FALSE(has_gap_on_other());
+  EXPECT_FALSE(has_possible_gap_on_other());
 }
 
 TEST_F(ShortMoveTest, StreamThatItsReceiverLacksEntirelyGivesGapOnlyOnAnotherOwner) {
@@ -521,13 +526,13 @@ TEST_F(ShortMoveTest, StreamWithoutAReceiptGivesGapOnlyIfItsReceiverLacksPackets
   EXPECT_THAT(describe_gaps(build_single_manifest()), ElementsAre("gateway binding_not_delivered 0 67"));
 }
 
-TEST_F(ShortMoveTest, LostRtcpGivesGapAlthoughRtpIsLostAtAnotherTime) {
+TEST_F(ShortMoveTest, LostRtcpGivesAPossibleGapAlthoughRtpIsLostAtAnotherTime) {
   add_stream("gateway", "relay", "rtp", 1400).set_ssrc(9);
   add_stream("relay", "relay", "rtp", 1399).set_ssrc(9);
-  EXPECT_FALSE(has_gap_on_other());
+  EXPECT_FALSE(has_possible_gap_on_other());
   add_stream("gateway", "relay", "rtcp", 6);
   add_stream("relay", "relay", "rtcp", 5);
-  EXPECT_TRUE(has_gap_on_other());
+  EXPECT_TRUE(has_possible_gap_on_other());
 }
 
 TEST_F(ShortMoveTest, LossGivesGapIfASecondFailureDestroysTheStreamRecord) {
@@ -548,21 +553,6 @@ TEST_F(ShortMoveTest, LossGivesGapAlthoughTheSenderHasAnOutageAtAnotherTime) {
   EXPECT_TRUE(has_gap_on_other());
 }
 
-TEST_F(ShortMoveTest, MessageInADialogThatNoNodeSentGivesGap) {
-  const auto get_messages = [&](const std::string& node) {
-    const auto has_end = [&](const pb::Record& record) {
-      return record.node() == node && record.leg_state().end() != 0;
-    };
-    return std::ranges::find_if(records, has_end)->mutable_leg_state()->mutable_dialog_messages();
-  };
-  get_messages("gateway")->add_received_keys(7);
-  EXPECT_FALSE(has_gap_on_other()) << "the proxy has no lists, as on an earlier release";
-  get_messages("proxy")->add_sent_keys(8);
-  EXPECT_TRUE(has_gap_on_other());
-  get_messages("proxy")->add_sent_keys(7);
-  EXPECT_FALSE(has_gap_on_other());
-}
-
 TEST_F(ShortMoveTest, MoveToANewOwnerIsAPossibleGapIfASecondFailureDestroysTheStreamRecord) {
   set_traffic("other", pb::Coverage::MEDIA);
   EXPECT_THAT(describe_possible_gaps(), IsEmpty());
@@ -571,7 +561,7 @@ TEST_F(ShortMoveTest, MoveToANewOwnerIsAPossibleGapIfASecondFailureDestroysTheSt
   EXPECT_THAT(describe_possible_gaps(), Contains("other node_down 10 20"));
 }
 
-TEST_F(ShortMoveTest, RelayControlOnAnotherProxyIsInAPossibleGap) {
+TEST_F(ShortMoveTest, MessageOnAnotherProxyIsInAPossibleGap) {
   // The relay received a command at second 15, and the proxy has no packet in that slice.
   records.emplace_back(leg.make_fragment("relay", get_time(15), 1))
       .mutable_fragment()
@@ -588,14 +578,36 @@ TEST_F(ShortMoveTest, MediaThatAnotherRelayDidNotForwardIsInAPossibleGap) {
   EXPECT_THAT(describe_possible_gaps(), ElementsAre("other node_down 10 20"));
 }
 
-TEST_F(ManifestTest, NodeThatMayHaveReplacedDeadOwnerUnnoticedHasGap) {
+TEST_F(ManifestTest, MediaThatStopsOnANodeThatReleasedAnAddressIsAGap) {
+  add_answered_call(90);
+  add_bye(90);
+  for (int second = 4; second < 90; second += 5)
+    records.push_back(leg.make_fragment("relay", get_time(second)));
+  set_coverage("other", {{-1000, 30}, {200, 20000}});
+  set_traffic("other", pb::Coverage::MEDIA);
+  pb::Loss& release = *coverage["relay"].entries.front().add_losses();
+  *release.mutable_range() = to_proto(TimeRange{get_time(40), get_time(3640)});
+  release.set_address_owner("relay");
+  EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
+  std::erase_if(records, [](const pb::Record& record) {
+    return record.has_fragment() && record.node() == "relay" &&
+           record.fragment().slice() >= get_slice(get_time(45));
+  });
+  EXPECT_THAT(describe_gaps(build_single_manifest()), ElementsAre("relay address_moved 44 90"));
+  EXPECT_THAT(describe_possible_gaps(), ElementsAre("other node_down 30 130"));
+}
+
+TEST_F(ManifestTest, NodeThatMayHaveReplacedDeadOwnerUnnoticedHasAPossibleGap) {
   add_answered_call(90);
   add_bye(90);
   set_coverage("other", {{-1000, 30}, {200, 20000}});
+  for (const char* node : {"other", "relay"}) set_traffic(node, pb::Coverage::MEDIA);
   EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
+  EXPECT_THAT(describe_possible_gaps(), IsEmpty());
   set_coverage("relay", {{-1000, 20}, {60, 20000}});
-  EXPECT_THAT(describe_gaps(build_single_manifest()),
-              ElementsAre("relay node_down 20 60", "other address_moved 30 60"));
+  set_traffic("relay", pb::Coverage::MEDIA);
+  EXPECT_THAT(describe_gaps(build_single_manifest()), ElementsAre("relay node_down 20 60"));
+  EXPECT_THAT(describe_possible_gaps(), ElementsAre("other node_down 30 130"));
 
   set_coverage("other", {{-1000, 20000}});
   EXPECT_THAT(describe_gaps(build_single_manifest()), ElementsAre("relay node_down 20 60"));

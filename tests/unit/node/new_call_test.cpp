@@ -9,7 +9,8 @@ class NewCallTest : public NodeFixture {
   std::vector<pb::Manifest> look_up(const std::string& call_id) {
     SimulatedNode& node = get_node(get_api_node());
     IndexClient& index = get_roles(get_api_node()).get_index_client();
-    return node.run_task(look_up_new_call(node.get_context(), index, call_id)).value();
+    std::vector<NodeCoverage> coverage = node.run_task(index.get_coverage()).value();
+    return node.run_task(look_up_new_call(node.get_context(), index, call_id, std::move(coverage))).value();
   }
 
   Duration measure_absent_lookup() {
@@ -46,6 +47,22 @@ TEST_F(NewCallTest, AbsentCallWaitsOnlyBrieflyForAnUnreachableSniffer) {
   EXPECT_LT(measure_absent_lookup(), 1300 * kMillisecond);
   cluster->run_for(10 * kSecond);
   EXPECT_LT(measure_absent_lookup(), 500 * kMillisecond);
+}
+
+TEST_F(NewCallTest, AbsentCallWaitsNeitherForARelayNorForANodeThatHasStoppedPublishing) {
+  start_cluster();
+  cluster->set_node_isolated("gateway", true);
+  SimulatedNode& node = get_node(get_api_node());
+  const auto measure_lookup = [&](const NodeCoverage& gateway) {
+    const Timestamp start = cluster->get_time();
+    IndexClient& index = get_roles(get_api_node()).get_index_client();
+    EXPECT_TRUE(node.run_task(look_up_new_call(node.get_context(), index, "absent", {gateway})).ok());
+    return cluster->get_time() - start;
+  };
+  const Timestamp now = cluster->get_time();
+  EXPECT_LT(measure_lookup({.node = "gateway", .covered_until = now, .has_only_media = true}), kSecond / 2);
+  EXPECT_LT(measure_lookup({.node = "gateway", .covered_until = now - kMinute}), kSecond / 2);
+  EXPECT_GE(measure_lookup({.node = "gateway", .covered_until = now}), kSecond);
 }
 
 }  // namespace
