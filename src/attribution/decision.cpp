@@ -161,6 +161,11 @@ bool is_fallback_candidate(SourceKind source, const Facts& call, std::span<const
   if (source == SourceKind::kNone && call.address == AddressMatch::kBoth &&
       std::ranges::any_of(all_facts, has_second_stream))
     return true;
+  // Many parties announce one private address. A relay's output is not of a call that has only its
+  // destination, has another stream to it, and is no candidate for the input.
+  if (source == SourceKind::kSamePackets && call.lineage == Lineage::kUnrelated &&
+      call.address == AddressMatch::kPeerOnly && is_second_stream(call))
+    return false;
   return !has_released_address(call) && call.timing != Timing::kBeforeCall &&
          !is_copy_of_other_call(source, call);
 }

@@ -287,7 +287,7 @@ bool may_lack_party_host(const RangeContext& context, const BindingMatches& matc
   return std::ranges::all_of(matches, [&](const BindingMatch& match) {
     const MediaBinding& binding = *match.binding;
     return binding.signaling_address.is_unspecified() &&
-           !context.coverage.has_all_bindings(
+           !context.coverage.has_proxy_bindings(
                {binding.range.start - kTimeTolerance, binding.range.start + kTimeTolerance});
   });
 }

@@ -8,6 +8,8 @@ namespace {
 // An endpoint sends a watermark only on request. Its binding needs none for this time after its start.
 constexpr Duration kEndpointBindingValidity = kSecond;
 constexpr Duration kSourceRetention = kHour;
+// A proxy that has been silent for longer, and sends calls here, shows by their unexplained streams.
+constexpr Duration kRoleTimeout = 10 * kMinute;
 // A sender retries a delivery within this time.
 constexpr Duration kRedeliveryTime = 3 * kSecond;
 // Between two watermark requests to an idle source, if the first was answered and if it was not.
@@ -18,6 +20,7 @@ constexpr Duration kRequestTimeout = 30 * kSecond;
 
 void EvidenceCoverage::add_update(const pb::PeerUpdate& update) {
   Source& source = sources_[update.sender()];
+  source.role_deadline = 0;
   // A node that has lost its state keeps its role.
   if (source.role != pb::PeerUpdate::PROXY && update.role() != pb::PeerUpdate::UNDETERMINED)
     source.role = update.is_periodic() ? pb::PeerUpdate::PROXY : update.role();
@@ -41,7 +44,13 @@ void EvidenceCoverage::add_update(const pb::PeerUpdate& update) {
 }
 
 void EvidenceCoverage::expect_source(const std::string& node, Timestamp now) {
-  if (sources_.try_emplace(node, Source{.request_time = now}).second) earliest_idle_watermark_ = 0;
+  if (sources_.try_emplace(node, Source{.role_deadline = now + kRoleTimeout, .request_time = now}).second)
+    earliest_idle_watermark_ = 0;
+}
+
+void EvidenceCoverage::add_binding_source(const std::string& node) {
+  if (const auto source = sources_.find(node); source != sources_.end())
+    source->second.has_sent_binding = true;
 }
 
 void EvidenceCoverage::add_backlog(const TimeRange& range) {
@@ -73,10 +82,12 @@ void EvidenceCoverage::add_hole(Source& source, const TimeRange& range) {
 }
 
 void EvidenceCoverage::update_earliest_watermark() {
-  earliest_watermark_ = earliest_idle_watermark_ = kMaxTimestamp;
+  earliest_watermark_ = earliest_idle_watermark_ = earliest_unused_watermark_ = kMaxTimestamp;
   for (const auto& [name, source] : sources_) {
     if (source.is_periodic) earliest_watermark_ = std::min(earliest_watermark_, source.watermark);
-    if (source.is_idle()) earliest_idle_watermark_ = std::min(earliest_idle_watermark_, source.watermark);
+    if (!source.is_idle()) continue;
+    Timestamp& earliest = source.is_unused() ? earliest_unused_watermark_ : earliest_idle_watermark_;
+    earliest = std::min(earliest, source.watermark);
   }
 }
 
@@ -85,6 +96,9 @@ void EvidenceCoverage::expire_sources(Timestamp now, absl::FunctionRef<bool(cons
     const auto& [name, source] = entry;
     return source.watermark < now - kSourceRetention && !is_member(name);
   });
+  for (auto& [name, source] : sources_) {
+    if (source.role_deadline < now) source.role_deadline = 0;
+  }
   update_earliest_watermark();
 }
 
@@ -125,17 +139,30 @@ bool EvidenceCoverage::covers_source(const std::string& node, const TimeRange& r
          !entry->second.holes.overlaps(range);
 }
 
+bool EvidenceCoverage::covers_local_signaling(const TimeRange& range) const {
+  return common_hep_coverage_.covers_range(range) && !local_signaling_losses_.overlaps(range);
+}
+
 bool EvidenceCoverage::covers_all_sources(const TimeRange& range) const {
-  return common_hep_coverage_.covers_range(range) && !local_signaling_losses_.overlaps(range) &&
-         std::ranges::all_of(sources_, [&](const auto& entry) { return covers_source(entry.first, range); });
+  return has_proxy_bindings(range) && std::ranges::all_of(sources_, [&](const auto& entry) {
+           return !entry.second.has_sent_binding || covers_source(entry.first, range);
+         });
 }
 
 bool EvidenceCoverage::has_all_bindings(const TimeRange& range) const {
-  if (has_silent_source(range.end) || has_silent_idle_source(range.end) ||
-      local_signaling_losses_.overlaps(range) || !common_hep_coverage_.covers_range(range))
+  return scope_.get_relevant_nodes(range.start) == FailureScope::Nodes::kNone ? covers_local_signaling(range)
+                                                                              : has_proxy_bindings(range);
+}
+
+bool EvidenceCoverage::has_proxy_bindings(const TimeRange& range) const {
+  const bool needs_unused_nodes = scope_.get_relevant_nodes(range.start) == FailureScope::Nodes::kUnused;
+  if (!covers_local_signaling(range) || has_silent_source(range.end) ||
+      earliest_idle_watermark_ < range.end || (needs_unused_nodes && earliest_unused_watermark_ < range.end))
     return false;
   return range.start >= last_hole_end_ || std::ranges::none_of(sources_, [&](const auto& entry) {
-           return entry.second.may_forward_sip() && entry.second.holes.overlaps(range);
+           const Source& source = entry.second;
+           return source.may_forward_sip() && (needs_unused_nodes || !source.is_unused()) &&
+                  source.holes.overlaps(range);
          });
 }
 
@@ -154,8 +181,9 @@ void EvidenceCoverage::request_binding_watermark(const MediaBinding& binding, Ti
 std::set<std::string> EvidenceCoverage::take_watermark_requests(Timestamp now) {
   const Timestamp media_node_time = std::exchange(requested_media_node_time_, 0);
   const Timestamp idle_time = std::max(std::exchange(requested_time_, 0), media_node_time);
-  if (earliest_idle_watermark_ < idle_time || media_node_time != 0) {
+  if (has_silent_idle_source(idle_time) || media_node_time != 0) {
     for (auto& [name, source] : sources_) {
+      if (!source.may_forward_sip() && !source.has_sent_binding) continue;
       const Timestamp time = source.may_forward_sip() ? idle_time : media_node_time;
       if (source.is_periodic || source.watermark >= time || source.request_time + kMinRequestInterval > now)
         continue;

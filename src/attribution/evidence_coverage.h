@@ -7,6 +7,7 @@
 #include <string>
 
 #include "attribution/binding_table.h"
+#include "attribution/failure_scope.h"
 #include "base/loss_history.h"
 #include "proto/peer.pb.h"
 #include "sip_input/hep_coverage.h"
@@ -18,8 +19,12 @@ namespace callcap {
 class EvidenceCoverage {
  public:
   void add_update(const pb::PeerUpdate& update);
-  // `node` counts as an idle proxy until it states another role. The caller asks it for an update at `now`.
+  // `node` counts as an idle proxy until it states its role, for some minutes at most. The caller asks it for
+  // an update at `now`.
   void expect_source(const std::string& node, Timestamp now);
+  // `node` has sent a binding.
+  void add_binding_source(const std::string& node);
+  FailureScope& get_scope() { return scope_; }
   // This node may have missed any packet in `range`.
   void add_local_signaling_loss(const TimeRange& range) {
     local_signaling_losses_.add_range(range);
@@ -59,16 +64,21 @@ class EvidenceCoverage {
   bool covers_binding(const MediaBinding& binding, const TimeRange& range) const;
   // True if `node` has captured all signaling in `range`, and has delivered its bindings.
   bool covers_source(const std::string& node, const TimeRange& range) const;
-  // The same for this node and all sources, including those that have only carried media.
+  // The same for this node, the proxies, and the endpoints that have sent it a binding.
   bool covers_all_sources(const TimeRange& range) const;
   // True if some node that sends bindings here has not delivered those before `time`.
   bool has_silent_source(Timestamp time) const {
     return earliest_watermark_ < time || (!backlog_.is_empty() && backlog_.start < time);
   }
   // The same for the nodes that can forward SIP and send their watermarks only on request.
-  bool has_silent_idle_source(Timestamp time) const { return earliest_idle_watermark_ < time; }
-  // True if no binding that started in `range` can be missing.
+  bool has_silent_idle_source(Timestamp time) const {
+    return std::min(earliest_idle_watermark_, earliest_unused_watermark_) < time;
+  }
+  // True if no call that obtained a port in `range` can be unknown.
   bool has_all_bindings(const TimeRange& range) const;
+  // As has_all_bindings, and the bindings of proxies that repeat or complement this node's own have arrived
+  // too.
+  bool has_proxy_bindings(const TimeRange& range) const;
 
   // These state that an evaluation lacks coverage until `time`: of `binding`, or of all bindings.
   void request_binding_watermark(const MediaBinding& binding, Timestamp time);
@@ -82,9 +92,9 @@ class EvidenceCoverage {
   std::set<std::string> take_watermark_requests(Timestamp now);
 
   void serialize(auto& archive) {
-    archive(sources_, local_signaling_losses_, local_media_losses_, media_silences_, backlog_,
-            earliest_watermark_, earliest_idle_watermark_, last_hole_end_, local_hep_coverage_,
-            common_hep_coverage_, hidden_hep_delays_);
+    archive(sources_, local_signaling_losses_, local_media_losses_, media_silences_, backlog_, scope_,
+            earliest_unused_watermark_, earliest_watermark_, earliest_idle_watermark_, last_hole_end_,
+            local_hep_coverage_, common_hep_coverage_, hidden_hep_delays_);
   }
 
  private:
@@ -94,25 +104,32 @@ class EvidenceCoverage {
     LossHistory holes;
     bool is_periodic = false;
     pb::PeerUpdate::Role role = pb::PeerUpdate::UNDETERMINED;
+    bool has_sent_binding = false;
+    Timestamp role_deadline = 0;  // If not 0, it has not stated its role.
     Timestamp request_time = 0;
     HepCoverageBySender hep_coverage;
 
     // If true, it can be the only source of a binding.
     bool may_forward_sip() const { return role != pb::PeerUpdate::MEDIA; }
     bool is_idle() const { return may_forward_sip() && !is_periodic; }
+    bool is_unused() const { return is_idle() && role == pb::PeerUpdate::UNDETERMINED && role_deadline == 0; }
     void serialize(auto& archive) {
+      archive(has_sent_binding, role_deadline);
       archive(watermark, holes, is_periodic, role, request_time, hep_coverage);
     }
   };
 
   void add_hole(Source& source, const TimeRange& range);
   void update_earliest_watermark();
+  bool covers_local_signaling(const TimeRange& range) const;
 
   std::map<std::string, Source> sources_;
   LossHistory local_signaling_losses_;
   LossHistory local_media_losses_;
   LossHistory media_silences_;
   TimeRange backlog_;
+  FailureScope scope_;
+  Timestamp earliest_unused_watermark_ = kMaxTimestamp;
   Timestamp earliest_watermark_ = kMaxTimestamp;  // Of the periodic sources.
   Timestamp earliest_idle_watermark_ = kMaxTimestamp;
   Timestamp last_hole_end_ = 0;

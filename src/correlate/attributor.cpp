@@ -7,6 +7,7 @@
 #include "attribution/dialog_route.h"
 #include "attribution/evidence_text.h"
 #include "attribution/late_bindings.h"
+#include "attribution/scope_evidence.h"
 #include "base/partition_limit.h"
 #include "correlate/translated_bindings.h"
 #include "records/conversions.h"
@@ -218,6 +219,7 @@ void trace_binding(const EngineState& state, const MediaBinding& binding) {
 
 void Attributor::add_binding(MediaBinding binding) {
   trace_binding(state_, binding);
+  state_.coverage.add_binding_source(binding.sender);
   binding.is_tapped = state_.topology->get_sites().empty();
   if (std::optional<MediaBinding> translated = update_translated_binding(state_.bindings, binding))
     add_binding(*std::move(translated));
@@ -628,6 +630,7 @@ bool Attributor::update_range(Stream& stream, size_t range_index, Duration age) 
       stream.is_received ? state_.find_remote_owner(stream.key.source.address, range.start) : nullptr;
   Evaluation evaluation = evaluate_range({sources, stream, range_index, sending_node});
   remove_eliminated_candidates(range, evaluation);
+  update_failure_scope(state_.coverage, stream, range_index, evaluation, state_.now);
   std::ranges::copy(evaluation.splits, std::back_inserter(splits_));
   range.is_relayed = evaluation.is_relayed;
   range.follows_takeover = evaluation.follows_takeover;

@@ -173,6 +173,19 @@ TEST(DecisionTest, EliminatedHolderGetsAGapUnlessAnotherCallExplainsTheRange) {
   EXPECT_EQ(count_fallback_candidates({{holder}, {kHolder}}), 0);
 }
 
+TEST(DecisionTest, CallThatSharesOnlyTheDestinationOfAnotherCallsCopyGetsNoGap) {
+  const auto count_gaps = [](Lineage lineage, AddressMatch address, Exclusivity exclusivity) {
+    const Decision decision = decide_owner({SourceKind::kSamePackets,
+                                            Completeness::kUnknown,
+                                            {{{lineage, address, Timing::kUnknown, exclusivity}}}});
+    return decision.remaining_indexes.size() + decision.fallback_indexes.size();
+  };
+  EXPECT_EQ(count_gaps(Lineage::kUnrelated, AddressMatch::kPeerOnly, Exclusivity::kSecondStream), 0);
+  EXPECT_EQ(count_gaps(Lineage::kUnknown, AddressMatch::kPeerOnly, Exclusivity::kSecondStream), 1);
+  EXPECT_EQ(count_gaps(Lineage::kUnrelated, AddressMatch::kLocalOnly, Exclusivity::kSecondStream), 1);
+  EXPECT_EQ(count_gaps(Lineage::kUnrelated, AddressMatch::kPeerOnly, Exclusivity::kUnknown), 1);
+}
+
 TEST(DecisionTest, OnlyStreamDoesNotDecideAgainstAnotherHolderOnItsHost) {
   CandidateFacts silent = {Lineage::kUnrelated, AddressMatch::kHost, Timing::kDuringCall,
                            Exclusivity::kOnlyStream, Lifetime::kStopped};

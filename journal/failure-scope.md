@@ -1,0 +1,48 @@
+# Scope of a failure
+
+## Problem
+
+With one of 48 nodes down at a time, 17% of the calls that never passed it had a gap, withheld packets or a later seal in release 0.4.0. In a fleet of 1,000,
+some node is always down. Most of that was the gap of every failed call, which [possible gaps](possible-gaps.md) ended. What remained was attribution: a node could
+exclude an unknown call only with a watermark from every sniffer of its site that was not known to carry only media.
+
+## What remained, and why
+
+Traces of a simulated fleet with 20 sniffers and one proxy down showed two causes. The first guess, that the NAT calls were waiting for the dead proxy, was wrong.
+
+| Cause | Untouched calls affected | Change |
+|---|---|---|
+| A call of the dead proxy is ambiguous. The relay sends its first packet to the private address in its SDP, and every call with that private address gets a gap | 3 of 934 | A call is no fallback candidate for a copy if it is no candidate for the original, shares only the destination, and has its own stream there |
+| A gateway sends early media from a port in no SDP, and waits for every proxy, although it reads all its SIP itself | 14 of 934, with 10% of such calls | `FailureScope` |
+
+## Options for the scope
+
+| Option | Result |
+|---|---|
+| Wait only for the proxies that have sent this node a binding | Rejected by reading. Proxies use all relays, so it gains nothing in steady state, and seed 706889 was a foreign packet from a proxy's first binding |
+| Decide for each port: one whose control this node saw needs no proxy | Rejected by reading. The port's next call can come from a proxy with invisible control |
+| Register roles in etcd | Not built. Peer updates already state them, and they are in the checkpoint. It would help only a node that lost its state while another was down, for 10 minutes |
+| Never wait for a node that has had no call | A standby proxy whose sniffer is down would then be ignored for its whole outage |
+| The same, until a stream has no call; and no waiting on a node that has read all its signaling | Chosen |
+
+A node's history counts from its 32nd stream, because in a new or quiet cluster a proxy without calls is only one whose turn has not come.
+
+## Two executions with equal captures
+
+An idle gateway is down, and a relay receives four packets from a call's party half a second after its BYE. Or a standby proxy is down, and those packets are all the
+media of its first call, from the same party to the same port. The node chooses the first, as it already did for a silent node that had carried only media. Any stream of such a
+proxy that stays unexplained for 3 s makes the relay wait again.
+
+## Result
+
+In the simulation, with 20 sniffers and about 1,300 calls per run:
+
+| Fault and traffic | Untouched calls affected, before | After |
+|---|--:|--:|
+| Proxy down | 3 of 934 | 0 |
+| Proxy down, 10% unannounced early media | 17 of 934 | 0 |
+| Idle gateway down, all features | Not measured; 4.4% live in 0.4.0 | 0 of 907 |
+| Proxy down, all features | Not measured | 17 of 741 |
+
+The last row misses the limit of 0.1%. In that mix 80% of the calls take a port that has just been released, and a quarter have no visible relay control, so the dead
+proxy's calls do follow others on their ports. Those 17 calls were not traced.
