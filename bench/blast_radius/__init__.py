@@ -1,0 +1,1 @@
+"""A load test on separate machines, each of which generates its own share of the traffic."""
