@@ -52,9 +52,9 @@ class GatewayScopeTest : public FailureScopeTest {
 
   void send_unannounced_early_media() {
     fabric.send_sip(30, call, SipStep::kInvite);
-    fabric.send_rtp(30.1, 33, {{call.callee, call.core}}, 10, call.id);
-    fabric.end_call(33, call);
-    fabric.run_until(60);
+    fabric.send_rtp(30.1, 62, {{make_endpoint(kGateway, 40000), call.core}}, 10, call.id);
+    // The offer ends with its transaction's timeout.
+    fabric.run_until(80);
   }
 };
 
