@@ -13,8 +13,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 from bench.blast_radius.effects import LOOKUP_DELAY_SECONDS, follow_calls
 from bench.blast_radius.faults import FAULTS, IDLE_GATEWAY, FaultSchedule
-from tools.harness.cluster import add_service_nodes, start_cluster
-from tools.harness.processes import JsonObject
+from tools.harness.cluster import JsonObject, add_service_nodes, start_cluster
+from tools.harness.processes import Argument
 from tools.harness.program import run_program
 from tools.harness.traffic import get_topology, play_traffic
 
@@ -49,9 +49,9 @@ def measure_blast_radius(arguments: argparse.Namespace) -> None:
                 schedule.run_fault, arguments.fault, arguments.seconds + LOOKUP_DELAY_SECONDS)
             calls = follow_calls(playback, schedule)
             faults.result()
-        options = [option for outage in schedule.outages for option in (
-            "--outage", outage.node, outage.start - LOSS_WINDOW_SECONDS,
-            min(outage.end, time.time() + 86400))]
+        options: list[Argument] = [option for outage in schedule.outages for option in (
+            "--outage", outage.node, str(outage.start - LOSS_WINDOW_SECONDS),
+            str(min(outage.end, time.time() + 86400)))]
         violations = playback.check_calls(*options, client_count=4)["violations"]
     untouched = [call for call in calls if not call.nodes & call.list_down_nodes(schedule.outages)]
     affected = [call for call in untouched if call.is_affected(schedule.outages)]
