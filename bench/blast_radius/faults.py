@@ -39,7 +39,8 @@ class FaultSchedule:
         self.outages: list[Outage] = []
         self._playback = playback
         self._cluster = playback.cluster
-        self._names: list[str] = random.Random(seed).sample(list(self._cluster.nodes), len(self._cluster.nodes))
+        names = list(self._cluster.nodes)
+        self._names: list[str] = random.Random(seed).sample(names, len(names))
 
     def is_down(self, name: str) -> bool:
         return any(outage.node == name and outage.end > time.time() for outage in self.outages)
