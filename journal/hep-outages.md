@@ -13,8 +13,10 @@ captured TLS records. "Wrong" counts a mixed dump, a packet outside its gaps, an
 | Scenarios | Count | Wrong before | Wrong now | Packets kept before | Now |
 |---|---|---|---|---|---|
 | Unique Call-IDs, right clock | 855 | 213 | 4 | 91% | 90% |
-| Unique Call-IDs, wrong clock | 1,127 | 138 | 4 | 83% | 76% |
-| One Call-ID and From tag | 518 | 135 | 18 | 70% | 66% |
+| Unique Call-IDs, wrong clock | 1,127 | 138 | 3 | 83% | 76% |
+| One Call-ID and From tag | 518 | 135 | 13 | 70% | 66% |
+
+Two of the remaining 20 have a foreign packet, both from the first limit below. Eight list fewer shed calls than there were, and ten split a call.
 
 | Option | Result |
 |---|---|

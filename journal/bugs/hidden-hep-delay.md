@@ -29,7 +29,7 @@ from 12 to 20 s only.
 
 Failing closed here would hold all media from HEP for 30 s, and withhold it wherever ports are reused in that time.
 
-**Test.** test_split_random_hep.py, whose seeds failed without the fix. Its expected failures show the remainder.
+**Test.** `test_delay_that_only_tls_records_reveal` in test_split_random_hep.py, whose seeds failed without the fix. Its expected failures show the remainder.
 
 **Cost.** Doubtful streams stay in memory for 30 s, and ended bindings from HEP longer. More calls with late copies on reused ports have gaps.
 

@@ -95,7 +95,8 @@ bool may_hide_other_holder(const RangeContext& context, const BindingMatch& matc
 
   // Media that starts or stops with the call confirms its times, unless a copy that is as late contradicts
   // that.
-  const bool is_start_confirmed = starts_with_call(context, binding);
+  const bool is_start_confirmed =
+      starts_with_call(context, binding) && context.run_end - kSecond < binding.range.end;
   const bool is_confirmed = is_start_confirmed || holds_for_some_delay(binding, [&](Duration delay) {
                               return stops_with_call(context, binding, delay);
                             });

@@ -105,7 +105,9 @@ bool has_sip_ended(const Leg& leg) {
 // True if such a leg ended before a call with its id began at `call_start`. The capture can lack the deletion
 // of its relay session.
 bool is_superseded(const Leg& leg, Timestamp call_start) {
-  return has_sip_ended(leg) && leg.last_signaling_time < call_start;
+  // A backlog of items can create the leg after the next call has begun.
+  return has_sip_ended(leg) &&
+         (leg.start == 0 ? leg.last_peer_item_time : leg.last_signaling_time) < call_start;
 }
 
 // True if a proxy sends an offer without a callee tag after the end of `leg`. The capture lacks its INVITE.

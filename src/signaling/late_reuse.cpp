@@ -110,6 +110,12 @@ bool join_forwarded_invite(TrackerState& state, const SipMessage& invite, Hop& h
   if (leg->answered_at != 0 && !leg->is_started_by_copy && leg->answered_at + kMaxOnTimeDelay < state.now)
     hop.send_time.earliest = std::min(hop.send_time.earliest, leg->start - kForwardingWindow);
   hop.is_of_known_call = true;
+  // The leg has taken the forwarded INVITE of the caller's next call for a further attempt.
+  const auto is_earlier_call = [&](const Attempt& attempt) {
+    return attempt.has_request && attempt.status / 100 == 2 && attempt.source_host == hop.source.host;
+  };
+  if (hop.is_received_locally() && std::ranges::any_of(leg->attempts, is_earlier_call))
+    shed_calls(state, *leg, leg->previous_calls.size());
   return true;
 }
 

@@ -537,7 +537,8 @@ struct Leg : LegParties,
              LegCopyTimes,
              LegTableEntries {
   LegId id;
-  Timestamp start = 0;  // Of the first SIP or control message on this node.
+  Timestamp start = 0;                // Of the first SIP or control message on this node.
+  Timestamp last_peer_item_time = 0;  // Unless `has_sip`.
   Timestamp last_signaling_time = 0;
   Timestamp last_media_time = 0;
   bool has_sip = false;
@@ -590,8 +591,8 @@ struct Leg : LegParties,
             static_cast<LegLinkEvidence&>(*this), static_cast<LegMembership&>(*this),
             static_cast<LegBindings&>(*this), static_cast<LegPublication&>(*this),
             static_cast<LegCopyTimes&>(*this), static_cast<LegTableEntries&>(*this), id, start,
-            last_signaling_time, last_media_time, has_sip, is_entry, is_originated, is_transit,
-            is_start_missed, is_setup_divided, sip_addresses, previous_calls, first_tag_hash,
+            last_peer_item_time, last_signaling_time, last_media_time, has_sip, is_entry, is_originated,
+            is_transit, is_start_missed, is_setup_divided, sip_addresses, previous_calls, first_tag_hash,
             has_accepted_request, subscription_end, is_off_route, route_node, route_hop, caller_node,
             copy_evidence, received_route_hash, has_missed_invite, dialog_messages, first_message,
             callee_tag_hashes, transaction_keys, is_started_by_offer, replaces_open_session);

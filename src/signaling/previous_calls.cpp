@@ -117,7 +117,7 @@ void assign_packet(TrackerState& state, const Leg& leg, const MessageOwner& owne
   AssignedPacket assigned{leg.get_packet_identity(), std::move(packet), comment};
   assigned.is_media = owner.is_media;
   // A late copy can be captured during the next call with the LegId.
-  if (leg.is_started_by_copy) assigned.call_time = leg.start;
+  if (leg.is_started_by_copy || leg.has_late_copy) assigned.call_time = leg.start;
   for (const PreviousCall& previous : leg.previous_calls) {
     if (previous.range.start != owner.leg_start) continue;
     assigned.identity = previous.identity;

@@ -94,8 +94,10 @@ class Tracker::Implementation : public SignalingSink {
     const NodeId sender_id = state_.get_node_id(sender);
     if (item.starts_instance()) return inherit_peer_bindings(state_, *leg, call_start);
     leg = &select_call_of_peer_item(state_, *leg, sender_id, call_start);
-    if (!leg->has_sip && !item.has_media_state())
-      leg->last_signaling_time = std::max(leg->last_signaling_time, std::min(item.time(), state_.now));
+    if (!leg->has_sip && !item.has_media_state()) {
+      leg->last_peer_item_time = std::max(leg->last_peer_item_time, std::min(item.time(), state_.now));
+      leg->last_signaling_time = std::max(leg->last_signaling_time, leg->last_peer_item_time);
+    }
     if (!item.has_ended_binding_id() || call_start + kOrderingMargin >= leg->call_start)
       apply_peer_identity(state_, *leg, sender_id, item);
     if (reversed) {

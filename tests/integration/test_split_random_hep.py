@@ -143,7 +143,7 @@ def list_scenario_violations(scenario: Scenario, directory: Path) -> list[str]:
 
 @pytest.mark.parametrize("has_tls_records", [False, True])
 @pytest.mark.parametrize("seed", [1, 2, 3, 4, 64, 119, 121, 130, 171, 243, 457, 500, 694, 947, 1223, 1228,
-                                  1461, 1671, 2447, 2707, 3896])
+                                  1461, 1671, 2447, 2707, 3896, 10315, 11544, 11744])
 def test_random_calls_have_no_foreign_packet_and_no_silent_loss(seed: int, has_tls_records: bool,
                                                                 tmp_path: Path) -> None:
     assert not list_violations(seed, tmp_path, has_tls_records), make_scenario(seed)
@@ -162,8 +162,16 @@ def test_long_stall_gives_no_wrong_dump(delay: float, clock_offset: int, role: s
     assert not list_scenario_violations(scenario, tmp_path)
 
 
-def test_calls_that_are_shed_for_a_reused_call_id_have_no_other_violation(tmp_path: Path) -> None:
-    assert all(violation.endswith("has no dump") for violation in list_violations(37, tmp_path))
+@pytest.mark.parametrize("seed", [37, 10627])
+def test_calls_that_are_shed_for_a_reused_call_id_have_no_other_violation(seed: int, tmp_path: Path) -> None:
+    assert all(violation.endswith("has no dump") for violation in list_violations(seed, tmp_path))
+
+
+@pytest.mark.parametrize("has_tls_records", [pytest.param(False, marks=EXPECTED_FAILURE), True])
+@pytest.mark.parametrize("seed", [10323, 11511])
+def test_delay_that_only_tls_records_reveal(seed: int, has_tls_records: bool, tmp_path: Path) -> None:
+    """See journal/bugs/hidden-hep-delay.md."""
+    assert not list_violations(seed, tmp_path, has_tls_records)
 
 
 @EXPECTED_FAILURE
