@@ -9,6 +9,7 @@
 #include <pthread.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -17,6 +18,17 @@
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
+
+// glibc 2.34 gave these functions new versions, with which a host on an older system would fail to start.
+#if defined(__x86_64__)
+#define FIRST_GLIBC_VERSION "GLIBC_2.2.5"
+#elif defined(__aarch64__)
+#define FIRST_GLIBC_VERSION "GLIBC_2.17"
+#endif
+#ifdef FIRST_GLIBC_VERSION
+asm(".symver dladdr, dladdr@" FIRST_GLIBC_VERSION "\n.symver dlopen, dlopen@" FIRST_GLIBC_VERSION
+    "\n.symver dlsym, dlsym@" FIRST_GLIBC_VERSION);
+#endif
 
 namespace {
 
@@ -50,7 +62,8 @@ bool is_safe_to_write(int descriptor) {
   constexpr rlim_t kConcurrentWriteMargin = 1 << 20;
   struct stat attributes = {};
   rlimit limit = {};
-  return fstat(descriptor, &attributes) == 0 && S_ISREG(attributes.st_mode) &&
+  // The function fstat needs glibc 2.33.
+  return syscall(SYS_fstat, descriptor, &attributes) == 0 && S_ISREG(attributes.st_mode) &&
          getrlimit(RLIMIT_FSIZE, &limit) == 0 &&
          static_cast<rlim_t>(attributes.st_size) + kConcurrentWriteMargin < limit.rlim_cur;
 }

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/range_algebra.h"
 #include "protocol/sip.h"
 
 namespace callcap::tls {
@@ -21,6 +22,8 @@ constexpr uint8_t kClientHandshakeRecordCount = 3;
 constexpr uint8_t kServerHandshakeRecordCount = 8;
 // With SHA-256 and SHA-384.
 constexpr std::array<size_t, 2> kFinishedRecordSizes = {58, 74};
+// A smaller record holds no SIP message, so the engine would ignore it.
+constexpr size_t kMinPassedRecordSize = 150;
 constexpr Duration kKeyTimeout = 5 * kSecond;
 constexpr Duration kMessageTimeout = 8 * kSecond;
 constexpr size_t kMaxWaitingSize = 1 << 20;
@@ -125,7 +128,8 @@ void Connection::add_record(size_t sender, Record record, ConnectionContext& con
   if (!may_be_handshake) {
     report_failure(is_unsupported ? Cause::kUnsupported : Cause::kMissingKey, {context.now, context.now + 1},
                    context);
-    emit_payload(sender, record.position, record.bytes, context);
+    if (record.bytes.size() >= kMinPassedRecordSize)
+      emit_payload(sender, record.position, record.bytes, context);
   }
   if (outcome != Outcome::kNoKey || is_unsupported || flow.waiting_size > kMaxWaitingSize) return;
   flow.waiting_size += record.bytes.size() + kWaitingRecordOverhead;
@@ -202,7 +206,8 @@ void Connection::emit_payload(size_t sender, int64_t position, ByteView payload,
 }
 
 void Connection::report_failure(Cause cause, const TimeRange& range, ConnectionContext& context) const {
-  context.failures.push_back({cause, {ends_[0].address, ends_[1].address}, range});
+  TimeRange& merged = context.failures[{cause, {ends_[0].address, ends_[1].address}}];
+  merged = enclose_ranges(merged, range);
 }
 
 void Connection::advance_time(bool is_final, ConnectionContext& context) {

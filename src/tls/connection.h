@@ -14,7 +14,8 @@ struct ConnectionContext {
   Timestamp now = 0;
   // Raw IP packets, each with one SIP message or one record that was not decrypted.
   std::vector<CapturedPacket> packets;
-  std::vector<DecryptionFailure> failures;
+  // By cause and hosts.
+  std::map<std::pair<DecryptionFailure::Cause, std::array<IpAddress, 2>>, TimeRange> failures;
   uint64_t message_count = 0;
 };
 

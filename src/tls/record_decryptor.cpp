@@ -12,6 +12,8 @@ constexpr int64_t kTls13RecoveryCost = 4;
 constexpr int64_t kTls12RecoveryCost = 48;
 // ChaCha20 needs one trial for each sequence number.
 constexpr uint64_t kFreeWindowSize = 32;
+// A connection whose session is known may exceed the budget by this much, with small windows.
+constexpr int64_t kMaxExcessTrialCount = 10'000;
 constexpr uint64_t kWindowSize = 512;
 constexpr uint64_t kMaxPassCount = 4096;
 constexpr uint64_t kMaxPassesPerRecord = 8;
@@ -58,18 +60,21 @@ RecordDecryptor::Result RecordDecryptor::decrypt_record(const Record& record, co
     accept_record(record, *match, context.follows_hole, result);
     return true;
   };
-  if (key_ && try_match(Match{*key_, next_sequence_number_})) return result;
-
-  std::vector<TrafficKey> keys;
-  // After a renegotiation, `session` has other keys than `key_`.
-  if (!key_ || !key_->is_tls13()) keys = list_keys(session, context.is_client, search.keys);
-  if (key_) keys.insert(keys.begin(), *key_);
-  for (const TrafficKey& key : keys) {
-    // In TLS 1.2, the first record with a key is the Finished message.
-    if (try_match(Match{key, std::max<uint64_t>(next_sequence_number_, !key.is_tls13())})) return result;
-  }
+  // In TLS 1.2, the first record with a key is the Finished message.
+  const auto try_next_record = [&](const TrafficKey& key) {
+    return try_match(Match{key, std::max<uint64_t>(next_sequence_number_, !key.is_tls13())});
+  };
+  std::vector<TrafficKey> keys =
+      key_ ? std::vector{*key_} : list_keys(session, context.is_client, search.keys);
   if (keys.empty()) return {Outcome::kNoKey};
-  if (context.may_be_handshake) return {Outcome::kNotAuthentic};
+  if (keys.size() == 1) key_ = keys[0];
+  if (std::ranges::any_of(keys, try_next_record)) return result;
+  if (context.may_be_handshake || search.trial_budget < -kMaxExcessTrialCount)
+    return {Outcome::kNotAuthentic};
+
+  // After a renegotiation, `session` has other keys than `key_`.
+  if (key_ && !key_->is_tls13())
+    std::ranges::copy(list_keys(session, context.is_client, search.keys), std::back_inserter(keys));
   for (uint64_t pass_count = 0; pass_count < kMaxPassesPerRecord; ++pass_count) {
     for (const TrafficKey& key : keys) {
       if (try_match(resynchronize(record, key, search))) return result;

@@ -18,6 +18,7 @@ constexpr Duration kMaxFlightTime = kSecond;
 constexpr int64_t kMaxWindowSize = 16 << 20;
 constexpr size_t kMaxBufferedSize = 4 * kMaxRecordSize;
 constexpr size_t kMaxRangeCount = 128;
+constexpr size_t kMaxSearchedSize = 1 << 20;
 
 }  // namespace
 
@@ -63,7 +64,9 @@ std::vector<Record> RecordReassembler::add_segment(uint32_t sequence_number, Byt
   }
   update_times(previous_base, was_incomplete, now);
   if (end >= base_ && !is_incomplete()) complete_time_ = now;
-  if (get_buffered_size() > kMaxBufferedSize || runs_.size() + consumed_.size() > kMaxRangeCount)
+  if (runs_.empty()) searched_size_ = 0;
+  if (searched_size_ > kMaxSearchedSize || get_buffered_size() > kMaxBufferedSize ||
+      runs_.size() + consumed_.size() > kMaxRangeCount)
     abandon_bytes(now);
   return records;
 }
@@ -109,7 +112,8 @@ void RecordReassembler::scan_run(int64_t start, std::string run, std::vector<Rec
     const ByteView rest = as_bytes(run).subspan(offset);
     const size_t size = get_record_size(rest);
     if (size == 0) {
-      offset = run.find(kDataHeaderPrefix, offset + 1);
+      const size_t next_offset = std::min(run.find(kDataHeaderPrefix, offset + 1), run.size());
+      searched_size_ += next_offset - std::exchange(offset, next_offset);
       continue;
     }
     if (size > rest.size()) break;
@@ -142,6 +146,7 @@ void RecordReassembler::abandon_bytes(Timestamp now) {
   auto last_run = runs_.empty() ? decltype(runs_)::node_type() : runs_.extract(std::prev(runs_.end()));
   runs_.clear();
   consumed_.clear();
+  searched_size_ = 0;
   // The newest record can still be arriving.
   const bool keeps_run = last_run && last_run.key() > base_ &&
                          get_record_size(as_bytes(last_run.mapped())) != 0 &&

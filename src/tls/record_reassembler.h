@@ -66,6 +66,8 @@ class RecordReassembler {
   int64_t abandoned_end_ = 0;
   Timestamp abandoned_time_ = 0;
   Loss loss_;
+  size_t searched_size_ =
+      0;  // Since `runs_` was empty. Each segment repeats the search of its run for a header.
 };
 
 }  // namespace callcap::tls

@@ -2,7 +2,6 @@
 
 #include <set>
 
-#include "base/range_algebra.h"
 #include "fragment/archive.h"
 #include "protocol/expiring_map.h"
 #include "protocol/key_hash.h"
@@ -78,13 +77,9 @@ class TlsDecryptor::Implementation {
   }
 
   std::vector<DecryptionFailure> take_failures() {
-    std::map<std::pair<DecryptionFailure::Cause, std::array<IpAddress, 2>>, TimeRange> ranges;
-    for (const DecryptionFailure& failure : std::exchange(context_.failures, {})) {
-      TimeRange& range = ranges[{failure.cause, failure.hosts}];
-      range = enclose_ranges(range, failure.range);
-    }
     std::vector<DecryptionFailure> failures;
-    for (const auto& [key, range] : ranges) failures.push_back({key.first, key.second, range});
+    for (const auto& [key, range] : std::exchange(context_.failures, {}))
+      failures.push_back({key.first, key.second, range});
     return failures;
   }
 

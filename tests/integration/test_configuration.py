@@ -32,6 +32,9 @@ def replace_setting(line):
 
 @pytest.mark.parametrize("text", [
     pytest.param(VALID_CONFIG, id="packaged"),
+    pytest.param('tls-key-log = ["/run/a b", "/run/c"]\ntls-key-server = ["a=198.18.7.1:7108"]\n'
+                 + VALID_CONFIG,
+                 id="tls-keys"),
     pytest.param("\ufeff" + VALID_CONFIG.replace("\n", "\r\n"), id="bom-crlf"),
     pytest.param(VALID_CONFIG.replace("data-directory", "data_directory"), id="underscore"),
     pytest.param(re.sub(r"# (?!etcd)([a-z-]+ = )", r"\1", VALID_CONFIG), id="examples-uncommented"),

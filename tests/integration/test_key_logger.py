@@ -1,6 +1,8 @@
 """Preloads the key log library into Python, which loads libssl outside the global scope, as Kamailio does."""
 
+import mmap
 import os
+import re
 import sys
 from pathlib import Path
 
@@ -51,9 +53,9 @@ def test_logs_the_application_secrets_with_their_suites(tmp_path):
     assert {" ".join(line[:3]) for line in lines} < set((tmp_path / "expected").read_text().splitlines())
 
 
-@pytest.mark.parametrize("kind", ["missing", "pipe", "link", "directory", "full", "size_limit"])
+@pytest.mark.parametrize("kind", ["missing", "pipe", "link", "directory", "size_limit"])
 def test_host_continues_if_the_file_cannot_be_written(tmp_path, kind):
-    key_log, target = Path("/dev/full") if kind == "full" else tmp_path / "keys", tmp_path / "target"
+    key_log, target = tmp_path / "keys", tmp_path / "target"
     target.write_text("\n")
     {"pipe": os.mkfifo, "link": lambda path: path.symlink_to(target), "directory": os.mkdir,
      "size_limit": lambda path: path.hardlink_to(target)}.get(kind, lambda path: None)(key_log)
@@ -61,6 +63,19 @@ def test_host_continues_if_the_file_cannot_be_written(tmp_path, kind):
     assert (target.read_text(), key_log.exists()) == ("\n", kind != "missing")
 
 
-def test_library_needs_only_the_c_library():
-    dependencies = run_command("patchelf", "--print-needed", KEY_LOGGER).stdout.split()
-    assert dependencies == ["libc.so.6"]
+@pytest.mark.live
+def test_host_continues_if_the_file_system_is_full(tmp_path):
+    directory = tmp_path / "tmpfs"
+    run_command("mount", "--mkdir", "-t", "tmpfs", "-o", f"size={mmap.PAGESIZE}", "tmpfs", directory)
+    try:
+        (directory / "keys").write_text("\n" * (mmap.PAGESIZE - 100))
+        assert len(run_host(tmp_path, directory / "keys")) == 2
+        assert len((directory / "keys").read_text().strip()) == 99
+    finally:
+        run_command("umount", directory)
+
+
+def test_library_needs_only_glibc_2_25():
+    text = run_command("readelf", "--dynamic", "--version-info", KEY_LOGGER).stdout
+    assert sorted(re.findall(r"Shared library: \[(.*)\]", text)) == ["libc.so.6", "libdl.so.2"]
+    assert max(map(int, re.findall(r"GLIBC_2\.(\d+)", text))) == 25

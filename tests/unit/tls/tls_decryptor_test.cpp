@@ -5,6 +5,7 @@
 #include <random>
 #include <set>
 
+#include "tls/record_decryptor.h"
 #include "unit/tls/test_session.h"
 
 namespace callcap {
@@ -392,6 +393,48 @@ TEST_F(DecryptorTest, ForgedAcknowledgementHidesNoMessage) {
   const Timestamp time = session_.time - kMillisecond;
   decrypt_session();
   EXPECT_TRUE(has_failure_at(time));
+}
+
+TEST_P(SuiteTest, FloodOfForgedRecordsSparesNewConnections) {
+  session_.connect();
+  Bytes records;
+  for (int index = 0; index < 1000; ++index) {
+    records.insert(records.end(), {23, 3, 3, 0, 30});
+    records.resize(records.size() + 30);
+  }
+  for (int index = 0; index < 20; ++index) session_.add_segment(kClient, records);
+  decryptor_.add_keys(session_.key_log);
+  add_segments(session_.segments);
+
+  TestSession other(GetParam(), 40001);
+  other.time = session_.time;
+  other.connect();
+  other.send_text(kClient, make_message(0));
+  decryptor_.add_keys(other.key_log);
+  add_segments(other.segments);
+  EXPECT_THAT(messages_.texts, ElementsAre(make_message(0)));
+  EXPECT_EQ(messages_.other_payload_count, 0);
+  EXPECT_EQ(decryptor_.take_failures().size(), 1);
+}
+
+TEST(RecordDecryptorTest, ForgedRecordsCostNoSearchBeyondTheBudget) {
+  TestSession session(kTls13Suites[2]);
+  session.connect();
+  tls::KeyStore keys;
+  keys.add_lines(session.make_extended_key_log());
+  tls::KeySearch search = {keys, 0};
+  tls::RecordDecryptor decryptor;
+  for (int index = 1; index < 1000; ++index)
+    decryptor.decrypt_record({index * 50, Bytes(50)}, keys.get_sessions()[0].session, {}, search);
+  EXPECT_GT(search.trial_budget, -11'000);
+}
+
+TEST(RecordReassemblerTest, BytesWithoutAHeaderAreNotSearchedWithoutEnd) {
+  tls::RecordReassembler reassembler;
+  reassembler.add_segment(0, Bytes(60'000, 23), kDay);
+  for (uint32_t index = 0; index < 100; ++index) reassembler.add_segment(60'000 + index, Bytes(1, 23), kDay);
+  EXPECT_LT(reassembler.get_buffered_size(), 100);
+  EXPECT_TRUE(reassembler.take_loss(kDay, /*is_final=*/false));
 }
 
 TEST_F(DecryptorTest, OtherPacketsPassUnchanged) {
