@@ -82,6 +82,9 @@ void add_split_command(CommandLine& command_line) {
       ->check([](const std::string& value) { return value.empty() ? "must not be empty" : ""; });
   add_sip_tls_port_option(command, options->sip_tls_ports);
   add_tls_key_log_option(command, options->tls_key_logs);
+  command.add_flag(
+      "--derive-hep", options->derives_hep_copies,
+      "Also write each SIP message that is only inside HEP as a packet; implied by --tls-key-log");
   add_linking_options(command, options->linking);
   // The input may follow these options.
   for (const char* name : {"--link-header", "--parent-header", "--call-id-suffix"})

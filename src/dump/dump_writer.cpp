@@ -175,7 +175,9 @@ class DumpWriter::Implementation {
                      : make_pcapng_encoder(make_section_comment(manifest, options), output_)),
         merger_(
             manifest, options.signaling_only, [this](const MergedPacket& packet) { add_packet(packet); },
-            [this](std::span<const SelectedTrack> tracks) { hep_copies_.add_tracks(tracks); }),
+            [this](std::span<const SelectedTrack> tracks) {
+              if (options_.derives_hep_copies) hep_copies_.add_tracks(tracks);
+            }),
         duplicates_(manifest) {
     for (const pb::ManifestGap& gap : manifest.gaps()) unmarked_gaps_.emplace(gap.range().start(), &gap);
   }
@@ -204,7 +206,7 @@ class DumpWriter::Implementation {
  private:
   void add_packet(const MergedPacket& packet) {
     filter_packet(packet, options_.deduplicate);
-    if (!packet.track.is_signaling) return;
+    if (!packet.track.is_signaling || !options_.derives_hep_copies) return;
     for (const DerivedPacket& derived : hep_copies_.derive_packets(packet))
       filter_packet(derived.get_packet(), /*deduplicates=*/false);
   }

@@ -17,8 +17,9 @@ struct DumpOptions {
   bool deduplicate = false;
   bool signaling_only = false;
   bool masks_keys = false;
-  bool omits_payload = false;    // Also masks credentials, keys and DTMF digits in signaling.
-  std::optional<IpPrefix> peer;  // Keeps only its packets, and names no node or leg.
+  bool omits_payload = false;      // Also masks credentials, keys and DTMF digits in signaling.
+  std::optional<IpPrefix> peer;    // Keeps only its packets, and names no node or leg.
+  bool derives_hep_copies = true;  // Adds a packet for each message that is only inside HEP.
   bool is_provisional = false;
   bool is_withheld = false;  // The manifest's fragments are withheld packets, and the file states that.
   std::string label;         // Whole lines, which begin the section comment.

@@ -58,7 +58,9 @@ Status CallWriter::write_dump(const pb::Manifest& manifest, const CallGroup& gro
   FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
   if (!file.is_valid()) return make_system_error(errno, "cannot create " + path);
   AlignedWriter output(std::move(file), path);
-  DumpWriter writer(manifest, {}, [&](ByteView bytes) { return output.append_bytes(bytes); });
+  DumpWriter writer(manifest,
+                    {.derives_hep_copies = options_.derives_hep_copies || !options_.tls_key_logs.empty()},
+                    [&](ByteView bytes) { return output.append_bytes(bytes); });
   for (auto entry = group.fragments.begin(); entry != group.fragments.end();) {
     std::vector<Fragment> fragments;
     for (const auto end = group.fragments.upper_bound(entry->first); entry != end; ++entry) {

@@ -32,6 +32,7 @@ struct SplitOptions {
   LinkOptions linking;
   std::vector<uint16_t> sip_tls_ports;  // See SipInputOptions.
   std::vector<std::filesystem::path> tls_key_logs;
+  bool derives_hep_copies = false;                          // See DumpOptions. A key log implies it.
   std::function<void(const SplitReport&)> report_progress;  // Optional. Called often.
 };
 

@@ -66,7 +66,8 @@ def test_dump_has_the_decrypted_messages_of_its_call(tmp_path, version, port, us
 def test_hep_copies_are_packets_that_tshark_decodes(tmp_path):
     capture = make_capture(tmp_path)
     capture.add_hep_copies()
-    _, path = capture.split_calls()[0]["a"]
+    assert read_derived_messages(capture.split_calls()[0]["a"][1], "derived-hep") == []
+    _, path = capture.split_calls("--derive-hep")[0]["a"]
     assert [message[1:] for message in read_derived_messages(path, "derived-hep")] == [
         message[1:] for message in capture.list_messages("a")]
     assert_tshark_decodes_call(capture, "a", path)
