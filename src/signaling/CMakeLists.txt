@@ -1,2 +1,3 @@
 callcap_add_module(signaling
-  DEPENDS callcap_call_model callcap_fragment callcap_linking callcap_records callcap_sip_input OpenSSL::Crypto)
+  DEPENDS callcap_call_model callcap_dialog callcap_fragment callcap_linking callcap_records callcap_sip_input
+    OpenSSL::Crypto)

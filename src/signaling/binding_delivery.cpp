@@ -158,7 +158,7 @@ Binding expand_binding(const Leg& leg, const SdpBinding& binding) {
   const MediaFormat& format = leg.media_formats.at(binding.format_index);
   // A proxy sees the answer to an offer in the INVITE, but not the PRACK or ACK that answers a later offer.
   const Endpoint& callee = binding.peer_role == DialogRole::kCallee ? binding.peer : binding.local;
-  const bool is_pending_offer = leg.answered_at == 0 && callee.port == 0;
+  const bool is_pending_offer = leg.get_answer_time() == 0 && callee.port == 0;
   return {.id = binding.id,
           .local = binding.local,
           .local_rtcp = binding.local_rtcp,
@@ -303,7 +303,7 @@ void deliver_offers_to_relays(TrackerState& state, Leg& leg) {
 void end_binding(TrackerState& state, Leg& leg, DerivedBinding derived) {
   derived.binding.range.end = state.now;
   // A relay cannot tell the SDP of a provisional response from that of the answer.
-  if (leg.has_sip) derived.binding.answer_time = leg.answered_at;
+  if (leg.has_sip) derived.binding.answer_time = leg.get_answer_time();
   const bool is_inherited = !leg.previous_calls.empty() && derived.binding.range.start < leg.call_start;
   derived.binding.is_ended_by_message = leg.has_sip && leg.last_signaling_time == state.now && !is_inherited;
   for (const Delivery& delivery : derived.deliveries) end_delivery(state, leg, derived.binding, delivery);
@@ -325,7 +325,7 @@ void end_binding(TrackerState& state, Leg& leg, DerivedBinding derived) {
 Timestamp get_retention_end(const TrackerState& state, const Leg& leg, const DerivedBinding& ended) {
   const Timestamp end = ended.binding.range.end;
   // An unanswered leg that stayed longer would take the next call with its identifiers for a further attempt.
-  if (leg.answered_at == 0 || state.get_leg_table_use().get_utilization() > 0.5)
+  if (leg.get_answer_time() == 0 || state.get_leg_table_use().get_utilization() > 0.5)
     return end + kEndedBindingRetention;
   // The new owner of a released address may be cut off.
   if (std::ranges::count(leg.gaps, OpenGap::Kind::kReleasedAddress, &OpenGap::kind) != 0)
@@ -381,16 +381,16 @@ void apply_peer_binding(TrackerState& state, Leg& leg, const std::string& sender
 }
 
 void end_bypassed_bindings(TrackerState& state, Leg& leg) {
-  if (!leg.is_start_missed || leg.end == 0 || leg.end_reason != EndReason::kBye) return;
+  if (!leg.is_start_missed || leg.get_end() == 0 || leg.get_end_reason() != EndReason::kBye) return;
   const auto is_bypassed = [&](const Binding& binding) {
     return binding.is_sender_off_route && binding.range.start + kOrderingMargin < leg.start;
   };
-  Timestamp answer_time = leg.answered_at;
+  Timestamp answer_time = leg.get_answer_time();
   for (const Binding& binding : leg.local_bindings) {
-    if (leg.answered_at == 0 && is_bypassed(binding))
+    if (leg.get_answer_time() == 0 && is_bypassed(binding))
       answer_time = std::max(answer_time, binding.range.start);
   }
-  end_local_bindings(state, leg, {leg.end, answer_time, /*is_ended_by_message=*/true}, is_bypassed);
+  end_local_bindings(state, leg, {leg.get_end(), answer_time, /*is_ended_by_message=*/true}, is_bypassed);
 }
 
 void abandon_bindings(TrackerState& state, Leg& leg) {

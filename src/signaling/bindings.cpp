@@ -200,7 +200,7 @@ class BindingUpdate {
                                    Endpoint{binding.signaling_address}},
                         local.media->type, local.is_tcp);
     // An offer that outlasts the setup is replaced by one with Binding::is_sender_off_route.
-    if (leg_.is_off_route && leg_.answered_at != 0 && (local.rtp.port == 0 || peer.rtp.port == 0))
+    if (leg_.is_off_route && leg_.get_answer_time() != 0 && (local.rtp.port == 0 || peer.rtp.port == 0))
       address_hash = ~address_hash;
     if (keep_binding(address_hash)) return;
     if (leg_.derived_bindings.size() >= kMaxDerivedBindingCount)
@@ -238,7 +238,7 @@ class BindingUpdate {
 
 void update_bindings(TrackerState& state, Leg& leg, const HepOrigin& hep) {
   BindingUpdate update(state, leg, hep);
-  for (const Negotiation& negotiation : leg.negotiations) {
+  for (const Negotiation& negotiation : leg.get_negotiations()) {
     update.add_party(negotiation, DialogRole::kCaller);
     update.add_party(negotiation, DialogRole::kCallee);
   }

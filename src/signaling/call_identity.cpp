@@ -93,7 +93,7 @@ void send_to_peers(TrackerState& state, const Leg& leg, const pb::SignalingItem&
 }
 
 bool joins_established_call(const Leg& child, const Leg& parent) {
-  return parent.answered_at != 0 && parent.answered_at < child.start;
+  return parent.get_answer_time() != 0 && parent.get_answer_time() < child.start;
 }
 
 // Returns true if the parent of the shed `child` must be shed too. A leg that joined an established call is
@@ -129,14 +129,14 @@ Timestamp get_media_report_deadline(const Leg& leg) {
   const auto is_remote_media = [](const Expectation& expectation) {
     return expectation.binding_key != 0 && expectation.node != kThisNode;
   };
-  const bool expects_report = leg.is_counted && leg.answered_at != 0 && leg.last_media_time == 0 &&
+  const bool expects_report = leg.is_counted && leg.get_answer_time() != 0 && leg.last_media_time == 0 &&
                               std::ranges::any_of(leg.expectations, is_remote_media);
-  return expects_report ? std::max(leg.answered_at, leg.media_state_time) + kMediaReportTimeout
+  return expects_report ? std::max(leg.get_answer_time(), leg.media_state_time) + kMediaReportTimeout
                         : kMaxTimestamp;
 }
 
 bool is_in_setup(const TrackerState& state, const Leg& leg) {
-  return leg.is_refusable && (leg.answered_at == 0 || state.now < leg.answered_at + kSetupMargin);
+  return leg.is_refusable && (leg.get_answer_time() == 0 || state.now < leg.get_answer_time() + kSetupMargin);
 }
 
 }  // namespace
@@ -255,7 +255,7 @@ void inherit_identity(TrackerState& state, Leg& child, Leg& parent) {
   parent.children.push_back(child.id);
   child.is_refusable &= is_in_setup(state, parent) && !joins_established_call(child, parent);
   // A leg that joins an established call has media of its own, which starts later.
-  if (parent.answered_at == 0) child.call_start = std::min(child.call_start, parent.call_start);
+  if (parent.get_answer_time() == 0) child.call_start = std::min(child.call_start, parent.call_start);
   update_ancestry(state, child, {parent.ancestry.root, state.now, parent.ancestry.depth + 1}, kNoNode);
   if (parent.admission == Admission::kShed) {
     shed_leg(state, child, parent.refusing_node, parent.refusal_reason, kNoNode);
@@ -344,7 +344,7 @@ void update_leg_count(TrackerState& state, Leg& leg) {
       (!leg.is_counted || state.now >= state.signaling_loss_end + kRecountDelay) &&
       std::max(leg.last_signaling_time, leg.last_media_time) < state.signaling_loss_end;
   // The proxy's bindings end later than the control session if its updates are delayed.
-  const bool is_session_deleted = !leg.has_sip && leg.start != 0 && leg.negotiations.empty();
+  const bool is_session_deleted = !leg.has_sip && leg.start != 0 && leg.get_negotiations().empty();
   state.admission.set_leg_counted(leg, leg.admission == Admission::kAdmitted && leg.is_active() &&
                                            !is_session_deleted && !is_idle(state, leg) && !may_have_ended);
   if (leg.is_counted && leg.last_media_time != 0)

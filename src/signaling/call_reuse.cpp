@@ -16,23 +16,23 @@ constexpr Duration kMaxFailoverDelay = 200 * kMillisecond;
 // True if an INVITE on `hop` is a late copy from before the answer or the first message of `leg`.
 bool precedes_known_message(const Leg& leg, const Hop& hop) {
   // The delay of a copy can be a clock error, but the INVITE of this hop precedes its answer in any case.
-  const bool is_hop_answered = std::ranges::any_of(leg.attempts, [&](const Attempt& attempt) {
+  const bool is_hop_answered = std::ranges::any_of(leg.get_attempts(), [&](const Attempt& attempt) {
     return attempt.status / 100 == 2 && attempt.has_request && attempt.source_host == hop.source.host &&
            attempt.destination_host == hop.destination.host;
   });
   const auto was_pending = [&](const Attempt& attempt) {
     return attempt.status / 100 == 2 && attempt.was_pending(hop.send_time);
   };
-  return (!is_hop_answered && std::ranges::any_of(leg.attempts, was_pending)) ||
-         (leg.attempts.empty() && hop.send_time.get_nominal_time() <= leg.start);
+  return (!is_hop_answered && std::ranges::any_of(leg.get_attempts(), was_pending)) ||
+         (leg.get_attempts().empty() && hop.send_time.get_nominal_time() <= leg.start);
 }
 
 // True if this node sends on `hop` for a parent of `leg` that is still in progress.
 bool is_sent_for_parent(const TrackerState& state, const Leg& leg, const Hop& hop) {
   const Leg* parent = leg.parents.empty() ? nullptr : state.legs.find_leg(leg.parents[0]);
   return parent && parent->has_sip && parent->is_active() && parent->start <= leg.start &&
-         leg.answered_at == 0 && !leg.attempts.empty() &&
-         leg.attempts.front().source_host == hop.source.host &&
+         leg.get_answer_time() == 0 && !leg.get_attempts().empty() &&
+         leg.get_attempts().front().source_host == hop.source.host &&
          get_loss_end(state, *parent) <= parent->last_signaling_time;
 }
 
@@ -41,11 +41,12 @@ bool is_sent_for_open_side(const TrackerState& state, const Leg& leg, const Hop&
   const auto is_sent = [&](const Attempt& attempt) {
     return attempt.side != 0 && attempt.source_host == hop.source.host;
   };
-  return (leg.end == 0 || leg.has_open_side()) && std::ranges::any_of(leg.attempts, is_sent) &&
-         hop.source.host != leg.attempts.front().source_host &&
+  return (leg.get_end() == 0 || leg.has_open_side()) && std::ranges::any_of(leg.get_attempts(), is_sent) &&
+         hop.source.host != leg.get_attempts().front().source_host &&
          get_loss_end(state, leg) <= leg.last_signaling_time &&
-         std::ranges::none_of(
-             leg.attempts, [](const Attempt& attempt) { return attempt.side == 0 && attempt.bye_time != 0; });
+         std::ranges::none_of(leg.get_attempts(), [](const Attempt& attempt) {
+           return attempt.side == 0 && attempt.bye_time != 0;
+         });
 }
 
 // True if `message` is no initial INVITE, and needs no comparison with `leg`.
@@ -59,23 +60,22 @@ bool is_known_to_continue(const TrackerState& state, const Leg& leg, const SipMe
   // The HEP copies of one hop can follow all messages of another.
   return leg.has_open_side() || hop.is_hep_copy || is_known(message.to_tag) || is_known(message.from_tag) ||
          (message.to_tag.empty() && message.method != SipMethod::kInvite) ||
-         (leg.end == 0 &&
-          std::ranges::count(leg.attempts, get_transaction(state, message), &Attempt::transaction) != 0);
+         (leg.get_end() == 0 && std::ranges::count(leg.get_attempts(), get_transaction(state, message),
+                                                   &Attempt::transaction) != 0);
 }
 
 // True if `message` rejects an INVITE of the party that `leg` takes for the callee, and the first message of
 // `leg` can have been a request of the real callee in an early dialog.
 bool rejects_reversed_setup(const Leg& leg, const SipMessage& message) {
   return leg.has_sip && message.method == SipMethod::kInvite && message.status >= 300 &&
-         leg.attempts.empty() && !leg.first_message.is_from_callee &&
-         message.from_tag.substr(0, kMaxNameSize) != leg.from_tag && !leg.dialogs.empty() &&
-         std::ranges::all_of(leg.dialogs, &Dialog::may_be_early);
+         leg.get_attempts().empty() && !leg.first_message.is_from_callee &&
+         message.from_tag.substr(0, kMaxNameSize) != leg.from_tag && !leg.get_dialogs().empty() &&
+         std::ranges::all_of(leg.get_dialogs(), &Dialog::may_be_early);
 }
 
 // Ends `leg`, and returns the leg with the tag of the caller of `rejection`. The index joins the two.
 Leg& reverse_leg(TrackerState& state, Leg& leg, const SipMessage& rejection) {
-  leg.end = state.now;
-  leg.end_reason = EndReason::kRejected;
+  leg.set_end(state.now, EndReason::kRejected);
   leg.first_tag_hash = 0;
   state.mark_changed(leg);
   remove_leg(state, leg, true);
@@ -87,9 +87,10 @@ Leg& reverse_leg(TrackerState& state, Leg& leg, const SipMessage& rejection) {
 // Returns PreviousCall::caller_host for `leg`, which a message on `hop` with `evidence` follows.
 HostId find_continuing_caller(const Leg& leg, const ReuseEvidence& evidence, const Hop& hop) {
   if (evidence.phase != ReuseEvidence::Phase::kAnswered || evidence.is_setup_over ||
-      evidence.has_reused_sequence || evidence.transaction == Identifier::kReused || leg.attempts.empty())
+      evidence.has_reused_sequence || evidence.transaction == Identifier::kReused ||
+      leg.get_attempts().empty())
     return kNoNode;
-  const HostId host = leg.attempts.front().source_host;
+  const HostId host = leg.get_attempts().front().source_host;
   const bool has_common_party =
       host == hop.source.host || evidence.numbers != ReuseEvidence::Numbers::kBothDifferent;
   return has_common_party ? host : kNoNode;
@@ -113,9 +114,10 @@ bool is_superseded(const Leg& leg, Timestamp call_start) {
 // True if a proxy sends an offer without a callee tag after the end of `leg`. The capture lacks its INVITE.
 bool follows_missed_invite(const TrackerState& state, const Leg& leg) {
   const auto has_other_side = [](const Attempt& attempt) { return attempt.side != 0; };
-  return leg.has_sip && leg.end != 0 && !leg.has_open_side() &&
-         (leg.end_reason == EndReason::kBye || (leg.is_transit && state.now > leg.end + kOrderingMargin &&
-                                                std::ranges::none_of(leg.attempts, has_other_side)));
+  return leg.has_sip && leg.get_end() != 0 && !leg.has_open_side() &&
+         (leg.get_end_reason() == EndReason::kBye ||
+          (leg.is_transit && state.now > leg.get_end() + kOrderingMargin &&
+           std::ranges::none_of(leg.get_attempts(), has_other_side)));
 }
 
 // True if an offer without a callee tag is for another call, whose INVITE has yet to arrive as a HEP copy.
@@ -128,9 +130,9 @@ bool precedes_copy_of_next_invite(const TrackerState& state, const Leg& leg) {
       (leg.has_late_copy || state.last_copy_time + kOrderingMargin < leg.last_signaling_time);
   const bool has_encrypted_caller =
       std::ranges::count(leg.gaps, OpenGap::Kind::kEncryptedIncomingHop, &OpenGap::kind) != 0;
-  return leg.has_sip && leg.answered_at != 0 &&
+  return leg.has_sip && leg.get_answer_time() != 0 &&
          (leg.is_started_by_copy || has_encrypted_caller || state.unreadable.has_hep_copies(state.now)) &&
-         (leg.end != 0 || awaits_copy_of_bye);
+         (leg.get_end() != 0 || awaits_copy_of_bye);
 }
 
 // True if this relay knows `leg` only as the other name of a session whose first offer had both tags. An
@@ -149,7 +151,7 @@ Leg& restart_leg(TrackerState& state, Leg& leg) {
   const LegId id = leg.id;
   const Timestamp loss_end = get_loss_end(state, leg);
   add_previous_call(state, leg);
-  if (leg.has_sip && leg.end == 0 && leg.admission != Admission::kShed)
+  if (leg.has_sip && leg.get_end() == 0 && leg.admission != Admission::kShed)
     leg.previous_calls.back().open_state = serialize_leg_state(state, leg);
   LegBindings inherited = take_inherited_bindings(state, leg);
   std::vector<PreviousCall> previous_calls = std::move(leg.previous_calls);
@@ -193,8 +195,8 @@ Leg& select_call_of_message(TrackerState& state, Leg& leg, const SipMessage& mes
     evidence.sender = ReuseEvidence::Sender::kOpenAttempt;
   if (decide_reuse(evidence) == Reuse::kSameCall) return leg;
   // The caller has abandoned a transaction that it starts again.
-  if (evidence.transaction == Identifier::kReused && leg.answered_at == 0 && leg.end == 0) {
-    leg.end = leg.last_signaling_time;
+  if (evidence.transaction == Identifier::kReused && leg.get_answer_time() == 0 && leg.get_end() == 0) {
+    leg.set_end(leg.last_signaling_time);
     state.mark_changed(leg);
   }
   const HostId caller_host = find_continuing_caller(leg, evidence, hop);
@@ -205,14 +207,13 @@ Leg& select_call_of_message(TrackerState& state, Leg& leg, const SipMessage& mes
 
 Leg& select_call_of_offer(TrackerState& state, Leg& leg) {
   if (is_alias_of_session(state, leg)) reset_identity(state, leg, state.now);
-  const bool follows_answered_session =
-      !leg.has_sip && !leg.has_outside_controller && leg.negotiations.empty() && !leg.dialogs.empty();
+  const bool follows_answered_session = !leg.has_sip && !leg.has_outside_controller &&
+                                        leg.get_negotiations().empty() && !leg.get_dialogs().empty();
   const bool may_be_shed =
       leg.admission == Admission::kShed || leg.previous_calls.size() + 1 >= kMaxRecentCallCount;
   if (precedes_copy_of_next_invite(state, leg)) {
-    if (leg.end == 0) {
-      leg.end = leg.last_signaling_time;
-      leg.end_reason = EndReason::kRelayDelete;
+    if (leg.get_end() == 0) {
+      leg.set_end(leg.last_signaling_time, EndReason::kRelayDelete);
       state.mark_changed(leg);
     }
     return restart_leg(state, leg);
@@ -225,10 +226,10 @@ Leg& select_call_of_offer(TrackerState& state, Leg& leg) {
   // The session of a call without a BYE is not deleted.
   const bool follows_open_session =
       !leg.has_sip && !leg.has_outside_controller && state.now > leg.relay_sdp_time + kForkWindow &&
-      (leg.first_tag_hash != 0 || std::ranges::any_of(leg.negotiations, &Negotiation::is_complete));
+      (leg.first_tag_hash != 0 || std::ranges::any_of(leg.get_negotiations(), &Negotiation::is_complete));
   // A failover follows the deletion at once.
   const bool follows_failed_session = !leg.has_sip && !leg.has_outside_controller &&
-                                      leg.negotiations.empty() && leg.start != 0 &&
+                                      leg.get_negotiations().empty() && leg.start != 0 &&
                                       state.now > leg.last_signaling_time + kMaxFailoverDelay;
   if (!follows_answered_session && ((!follows_open_session && !follows_failed_session) || may_be_shed))
     return leg;
@@ -242,10 +243,10 @@ Leg& select_call_of_offer(TrackerState& state, Leg& leg) {
   // start of a call that continues.
   if (follows_failed_session && leg.is_active()) leg.call_start = state.now;
   leg.start = state.now;
-  leg.replaces_open_session = !leg.negotiations.empty();
+  leg.replaces_open_session = !leg.get_negotiations().empty();
   leg.is_start_missed = false;
   leg.first_tag_hash = 0;
-  leg.dialogs.clear();
+  leg.set_dialogs({});
   leg.expectations.clear();
   return leg;
 }

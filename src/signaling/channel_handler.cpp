@@ -45,7 +45,7 @@ void ChannelHandler::add_channels(const LegId& leg_id, std::string_view body) {
 
 void ChannelHandler::announce_channels(Leg& leg, std::span<const uint64_t> keys) {
   std::set<NodeId> nodes;
-  for (const Negotiation& negotiation : leg.negotiations) {
+  for (const Negotiation& negotiation : leg.get_negotiations()) {
     for (const Negotiation::Party& party : negotiation.parties) {
       for (const SdpMedia& media : party.media) {
         const AddressOwner* owner = state_.topology->find_owner(media.rtp.address, state_.now);
@@ -107,7 +107,9 @@ std::vector<Leg*> ChannelHandler::find_legs(const LookupKeys& keys) {
       if (Leg* leg = find_leg(announcement)) legs.push_back(leg);
     }
   }
-  const auto has_ended = [&](const Leg* leg) { return leg->end != 0 && leg->end + kSecond < state_.now; };
+  const auto has_ended = [&](const Leg* leg) {
+    return leg->get_end() != 0 && leg->get_end() + kSecond < state_.now;
+  };
   if (!std::ranges::all_of(legs, has_ended)) std::erase_if(legs, has_ended);
   return legs;
 }
@@ -145,7 +147,7 @@ Leg* ChannelHandler::find_leg(const Announcement& announcement) {
 }
 
 void ChannelHandler::report_eviction(const Announcement& announcement) {
-  if (Leg* leg = find_leg(announcement); leg && leg->end == 0)
+  if (Leg* leg = find_leg(announcement); leg && leg->get_end() == 0)
     state_.open_gap(*leg, OpenGap::Kind::kLimitExceeded, state_.now);
 }
 

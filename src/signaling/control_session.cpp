@@ -63,32 +63,31 @@ void add_control_command(TrackerState& state, Leg& leg, const Hop& hop, std::str
 
 Negotiation* open_control_negotiation(TrackerState& state, Leg& leg, const Hop& hop, uint64_t origin,
                                       uint64_t tag_hash) {
-  for (Negotiation& negotiation : leg.negotiations) {
+  for (Negotiation& negotiation : leg.edit_negotiations()) {
     if (negotiation.origin == origin && negotiation.tag_hash == tag_hash) return &negotiation;
   }
   return add_control_negotiation(state, leg, hop, {.origin = origin, .tag_hash = tag_hash});
 }
 
 Negotiation* add_control_negotiation(TrackerState& state, Leg& leg, const Hop& hop, Negotiation negotiation) {
-  if (leg.negotiations.size() >= kMaxDialogCount) {
+  if (leg.get_negotiations().size() >= kMaxDialogCount) {
     state.open_gap(leg, OpenGap::Kind::kLimitExceeded, state.now);
     return nullptr;
   }
   negotiation.is_control = true;
   // A node that has just taken over a relay's address must not stand in for the relay's peers.
   negotiation.is_tapped = hop.is_tapped && !hop.has_floating_local_end();
-  return &leg.negotiations.emplace_back(std::move(negotiation));
+  return &leg.add_negotiation(std::move(negotiation));
 }
 
 void commit_control_leg(TrackerState& state, Leg& leg, bool has_new_media) {
   leg.last_signaling_time = state.now;
   const bool is_newly_answered =
-      leg.answered_at == 0 && std::ranges::any_of(leg.negotiations, &Negotiation::is_complete);
+      leg.get_answer_time() == 0 && std::ranges::any_of(leg.get_negotiations(), &Negotiation::is_complete);
   if (leg.has_outside_controller && !leg.has_sip &&
-      (is_newly_answered || leg.negotiations.empty() != (leg.end != 0))) {
-    if (is_newly_answered) leg.answered_at = state.now;
-    leg.end = leg.negotiations.empty() ? state.now : 0;
-    leg.end_reason = EndReason::kRelayDelete;
+      (is_newly_answered || leg.get_negotiations().empty() != (leg.get_end() != 0))) {
+    if (is_newly_answered) leg.set_answer_time(state.now);
+    leg.set_end(leg.get_negotiations().empty() ? state.now : 0, EndReason::kRelayDelete);
     state.mark_changed(leg);
   }
   if (has_new_media) update_bindings(state, leg);

@@ -25,10 +25,10 @@ TimeRange DecryptionGaps::take_signaling_loss() {
   constexpr Duration kIntervalPerLeg = 2;
   if (!unchecked_ranges_.empty() && state_.now >= next_check_time_) {
     for (const Leg* leg : state_.legs.list_legs()) {
-      for (const Attempt& attempt : leg->attempts) {
+      for (const Attempt& attempt : leg->get_attempts()) {
         const auto entry =
             unchecked_ranges_.find(make_hop_key(attempt.source_host, attempt.destination_host));
-        if (leg->end == 0 && entry != unchecked_ranges_.end())
+        if (leg->get_end() == 0 && entry != unchecked_ranges_.end())
           signaling_loss_ = enclose_ranges(signaling_loss_, entry->second);
       }
     }
@@ -44,7 +44,7 @@ TimeRange DecryptionGaps::take_signaling_loss() {
 
 TimeRange DecryptionGaps::find_range(const Leg& leg, Cause cause) const {
   TimeRange result;
-  for (const Attempt& attempt : leg.attempts) {
+  for (const Attempt& attempt : leg.get_attempts()) {
     const uint64_t key = make_key(cause, attempt.source_host, attempt.destination_host);
     const auto range = ranges_.find(key);
     const auto published = publication_times_.find(key);
@@ -53,7 +53,9 @@ TimeRange DecryptionGaps::find_range(const Leg& leg, Cause cause) const {
       result = enclose_ranges(result, range->second);
   }
   // The lost bytes can be a whole attempt, of which the leg has no other sign.
-  const Timestamp setup_end = leg.answered_at != 0 ? leg.answered_at : leg.end != 0 ? leg.end : kMaxTimestamp;
+  const Timestamp setup_end = leg.get_answer_time() != 0 ? leg.get_answer_time()
+                              : leg.get_end() != 0       ? leg.get_end()
+                                                         : kMaxTimestamp;
   if (cause == Cause::kLostSegment && leg.has_sip &&
       lost_range_.overlaps({leg.start - UnreadableTraffic::kReactionTime, setup_end + kForwardingWindow}))
     result = enclose_ranges(result, lost_range_);

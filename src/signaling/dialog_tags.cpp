@@ -21,15 +21,15 @@ bool is_retry_with_tag(const TrackerState& state, const Leg& leg, const SipMessa
   const auto may_be_answered = [&](const Attempt& attempt) {
     return attempt.is_pending() && attempt.sequence_number < invite.sequence_number;
   };
-  return leg.dialogs.empty() && std::ranges::none_of(leg.attempts, may_be_answered) &&
-         std::ranges::count(leg.attempts, state.make_token_key(invite.to_tag),
+  return leg.get_dialogs().empty() && std::ranges::none_of(leg.get_attempts(), may_be_answered) &&
+         std::ranges::count(leg.get_attempts(), state.make_token_key(invite.to_tag),
                             &Attempt::rejection_tag_hash) != 0;
 }
 
 // True if `invite` is from the callee of a dialog whose caller has no tag (RFC 2543).
 bool is_to_untagged_caller(const TrackerState& state, const Leg& leg, const SipMessage& invite) {
   return leg.from_tag.empty() && !invite.from_tag.empty() &&
-         std::ranges::count(leg.dialogs, state.make_token_key(invite.from_tag), &Dialog::tag_hash) != 0;
+         std::ranges::count(leg.get_dialogs(), state.make_token_key(invite.from_tag), &Dialog::tag_hash) != 0;
 }
 
 // `message` has at most one tag.
@@ -37,12 +37,13 @@ DialogMatch match_transaction(const TrackerState& state, Leg& leg, const SipMess
   const std::string_view tag = message.from_tag.empty() ? message.to_tag : message.from_tag;
   const uint64_t transaction = get_transaction(state, message);
   const bool may_be_caller_tag = tag.empty() || tag.substr(0, kMaxNameSize) == leg.from_tag;
-  for (const DialogRequest& request : leg.requests) {
+  for (const DialogRequest& request : leg.get_requests()) {
     if (request.transaction == static_cast<uint32_t>(transaction) &&
         (may_be_caller_tag || state.make_token_key(tag) == request.tag_hash))
       return {&leg, request.requester, request.tag_hash};
   }
-  if (!message.from_tag.empty() || std::ranges::count(leg.attempts, transaction, &Attempt::transaction) == 0)
+  if (!message.from_tag.empty() ||
+      std::ranges::count(leg.get_attempts(), transaction, &Attempt::transaction) == 0)
     return {};
   return {&leg, DialogRole::kCaller, tag.empty() ? 0 : state.make_token_key(tag)};
 }
@@ -50,25 +51,18 @@ DialogMatch match_transaction(const TrackerState& state, Leg& leg, const SipMess
 DialogMatch match_callee_tag(const TrackerState& state, Leg& leg, const SipMessage& message) {
   const bool is_from_callee = !message.from_tag.empty();
   const std::string_view tag = is_from_callee ? message.from_tag : message.to_tag;
-  if (tag.empty() || std::ranges::count(leg.dialogs, state.make_token_key(tag), &Dialog::tag_hash) == 0)
+  if (tag.empty() || std::ranges::count(leg.get_dialogs(), state.make_token_key(tag), &Dialog::tag_hash) == 0)
     return {};
   return {&leg, is_from_callee ? DialogRole::kCallee : DialogRole::kCaller, state.make_token_key(tag)};
 }
 
 }  // namespace
 
-void record_dialog_request(const TrackerState& state, Leg& leg, const SipEvent& event) {
-  if (!event.message.is_request() || event.tag_hash == 0 || event.message.method == SipMethod::kAck) return;
-  const auto transaction = static_cast<uint32_t>(get_transaction(state, event.message));
-  std::erase_if(leg.requests, [&](const DialogRequest& known) { return known.transaction == transaction; });
-  if (leg.requests.size() == kMaxDialogRequestCount) leg.requests.erase(leg.requests.begin());
-  leg.requests.push_back({event.tag_hash, transaction, event.requester});
-}
-
 DialogMatch match_untagged_message(const TrackerState& state, const SipMessage& message, Leg* tagged_leg) {
   if (message.is_initial_invite() || (!message.from_tag.empty() && !message.to_tag.empty())) return {};
   if (tagged_leg && tagged_leg->has_sip)
-    return tagged_leg->requests.empty() ? DialogMatch{} : match_transaction(state, *tagged_leg, message);
+    return tagged_leg->get_requests().empty() ? DialogMatch{}
+                                              : match_transaction(state, *tagged_leg, message);
   const std::vector<Leg*> legs =
       state.legs.get_alias_index().find_legs(hash_call_id(message.call_id, state.options.hash_key));
   for (const auto match_leg : {match_transaction, match_callee_tag}) {

@@ -15,8 +15,6 @@ struct DialogMatch {
   uint64_t tag_hash = 0;  // As in SipEvent.
 };
 
-// Remembers the transaction of a request inside a dialog, for match_untagged_message.
-void record_dialog_request(const TrackerState& state, Leg& leg, const SipEvent& event);
 // Finds the dialog of a message that lacks a tag, by its transaction (RFC 3261, section 17.1.3) or else by
 // the callee's tag. `tagged_leg` is the result of TrackerState::find_message_leg. The result has no leg
 // unless exactly one matches.

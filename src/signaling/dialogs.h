@@ -2,15 +2,12 @@
 
 #include "signaling/sip_event.h"
 
-// The attempts, dialogs, holds and end of a leg.
+// Connects the DialogState of a leg to its tracker.
 namespace callcap::signaling {
 
-// Returns the Negotiation::origin of the dialogs that `attempt` starts.
-uint64_t get_origin(const Attempt& attempt);
-// See Attempt::transaction.
-uint64_t get_transaction(const TrackerState& state, const SipMessage& message);
-// Identifies the transaction of the user agent that sent the request, and so is equal on all hops of a proxy.
-uint32_t get_branch_key(const TrackerState& state, const SipMessage& message);
+inline uint64_t get_transaction(const TrackerState& state, const SipMessage& message) {
+  return dialog::get_transaction(state.options.hash_key, message);
+}
 
 // Ends or resumes `leg` according to its dialogs and attempts.
 void update_end(TrackerState& state, Leg& leg);

@@ -8,18 +8,20 @@ namespace callcap::signaling {
 namespace {
 
 bool has_unanswered_encrypted_caller(const TrackerState& state, const Leg& leg) {
-  return leg.has_sip && leg.answered_at == 0 &&
+  return leg.has_sip && leg.get_answer_time() == 0 &&
          has_open_gap(state, leg, OpenGap::Kind::kEncryptedIncomingHop);
 }
 
 // `leg` has attempts, and none is pending.
-Timestamp find_failure_time(const Leg& leg) { return std::ranges::max(leg.attempts, {}, &Attempt::end).end; }
+Timestamp find_failure_time(const Leg& leg) {
+  return std::ranges::max(leg.get_attempts(), {}, &Attempt::end).end;
+}
 
 // True if this node may have made an attempt over TLS beside those of `leg`, which have failed.
 bool may_have_encrypted_attempt(const TrackerState& state, const Leg& leg) {
   const EncryptedDialog& dialog = leg.encrypted_dialog;
-  if (leg.attempts.empty() || leg.has_pending_attempt()) return false;
-  if (dialog.answer_time != 0 || leg.end == 0) return true;
+  if (leg.get_attempts().empty() || leg.has_pending_attempt()) return false;
+  if (dialog.answer_time != 0 || leg.get_end() == 0) return true;
   if (dialog.delete_time == 0)
     return state.unreadable.has_sent_to_several_hosts_since(leg.start - UnreadableTraffic::kReactionTime);
   return dialog.has_record_before_delete || dialog.delete_time > find_failure_time(leg) + kForwardingWindow;
@@ -45,7 +47,7 @@ void add_sent_relay_command(TrackerState& state, Leg& session, RelayOperation op
   } else if (dialog.delete_time == 0) {
     dialog.delete_time = state.now;
     dialog.has_record_before_delete =
-        !leg.attempts.empty() && state.unreadable.has_sent_sip_since(find_failure_time(leg));
+        !leg.get_attempts().empty() && state.unreadable.has_sent_sip_since(find_failure_time(leg));
   }
   leg.last_signaling_time = state.now;
   state.mark_changed(leg);
@@ -66,7 +68,7 @@ void update_encrypted_dialog(TrackerState& state, Leg& leg) {
   bool& is_outcome_unknown = leg.encrypted_dialog.is_outcome_unknown;
   if (leg.has_sip) {
     // A copy of the caller's INVITE ends the wait for the relay session.
-    if (leg.end == 0 && leg.answered_at == 0) update_end(state, leg);
+    if (leg.get_end() == 0 && leg.get_answer_time() == 0) update_end(state, leg);
     is_outcome_unknown =
         has_unanswered_encrypted_caller(state, leg) && may_have_encrypted_attempt(state, leg);
   } else if (leg.encrypted_dialog.has_first_offer && leg.parents.empty() && leg.children.empty() &&
@@ -90,7 +92,7 @@ bool may_follow_encrypted_attempt(const TrackerState& state, const Leg& leg, con
   Timestamp pause_start = 0;
   bool has_caller = false;
   bool has_sent_attempt = false;
-  for (const Attempt& attempt : leg.attempts) {
+  for (const Attempt& attempt : leg.get_attempts()) {
     const bool is_sent = attempt.source_host == kThisNode;
     if (is_sent && attempt.is_pending()) return false;
     has_sent_attempt |= is_sent;

@@ -63,13 +63,13 @@ std::optional<IpAddress> parse_uri_address(std::string_view header_value) {
 void update_route(TrackerState& state, Leg& leg, const SipEvent& event) {
   const SipMessage& message = event.message;
   const HopEnd& source = event.hop.source;
-  if (message.method != SipMethod::kInvite || leg.answered_at != 0) return;
+  if (message.method != SipMethod::kInvite || leg.get_answer_time() != 0) return;
   if (source.node == kThisNode && message.is_initial_invite())
     leg.is_off_route = is_forwarded_without_record_route(state, leg, message);
   if (source.node == kThisNode) return;
   if (message.is_initial_invite()) leg.received_route_hash = hash_route_set(state, message);
   // A response repeats the route set of an INVITE that this node missed.
-  if (leg.is_start_missed && leg.dialogs.empty() && event.hop.destination.node == kThisNode &&
+  if (leg.is_start_missed && leg.get_dialogs().empty() && event.hop.destination.node == kThisNode &&
       message.status > 100 && message.status < 300 && !message.second_via.empty())
     leg.is_off_route = find_top_record_route(message).empty();
   if (message.status >= 300) {
@@ -82,7 +82,7 @@ void update_route(TrackerState& state, Leg& leg, const SipEvent& event) {
   const NodeId party_node = contact_node != kNoNode ? contact_node : leg.caller_node;
   if (party_node == kNoNode && !source.is_other_node()) {
     // The node of another fork is not on the route of this one.
-    if (std::ranges::count(leg.attempts, HostId{leg.route_node}, &Attempt::source_host) == 0)
+    if (std::ranges::count(leg.get_attempts(), HostId{leg.route_node}, &Attempt::source_host) == 0)
       leg.route_node = kNoNode;
     return;
   }
@@ -93,7 +93,7 @@ void update_route(TrackerState& state, Leg& leg, const SipEvent& event) {
 void expect_indirect_hops(TrackerState& state, Leg& leg, const SipEvent& event) {
   const SipMessage& message = event.message;
   const bool is_redirection = message.status / 100 == 3 && event.hop.destination.node == kNoNode;
-  if (message.method != SipMethod::kInvite || message.status == 100 || leg.answered_at != 0 ||
+  if (message.method != SipMethod::kInvite || message.status == 100 || leg.get_answer_time() != 0 ||
       leg.admission == Admission::kShed || (event.hop.source.node != kNoNode && !is_redirection))
     return;
   std::string_view headers = message.headers;

@@ -56,14 +56,13 @@ void report_unbound_media(TrackerState& state, const LegId& id, const PreviousCa
 void adopt_dialogs(TrackerState& state, Leg& leg, PreviousCall& previous, uint64_t tag_hash) {
   const auto adopt_dialog = [&](uint64_t hash) {
     std::erase_if(previous.keys, [&](uint32_t key) { return key == static_cast<uint32_t>(hash); });
-    if (std::ranges::count(leg.dialogs, hash, &Dialog::tag_hash) == 0)
-      leg.dialogs.push_back({.tag_hash = hash, .is_acknowledged = true});
+    leg.adopt_dialog(hash);
     record_callee_tag(leg, hash);
   };
   adopt_dialog(tag_hash);
   for (Negotiation& negotiation : std::exchange(leg.inherited_negotiations, {})) {
     adopt_dialog(negotiation.tag_hash);
-    leg.negotiations.push_back(std::move(negotiation));
+    leg.add_negotiation(std::move(negotiation));
   }
   previous.open_state.clear();
   previous.caller_host = kNoNode;
@@ -74,10 +73,11 @@ void adopt_dialogs(TrackerState& state, Leg& leg, PreviousCall& previous, uint64
 }  // namespace
 
 LegBindings take_inherited_bindings(TrackerState& state, Leg& leg) {
-  std::erase_if(leg.negotiations, [&](const Negotiation& negotiation) {
-    return leg.end != 0 || negotiation.is_control || !negotiation.is_confirmed || !negotiation.is_complete();
+  leg.remove_negotiations([&](const Negotiation& negotiation) {
+    return leg.get_end() != 0 || negotiation.is_control || !negotiation.is_confirmed ||
+           !negotiation.is_complete();
   });
-  if (!leg.negotiations.empty()) leg.inherited_negotiations = std::exchange(leg.negotiations, {});
+  if (!leg.get_negotiations().empty()) leg.inherited_negotiations = leg.take_negotiations();
   update_bindings(state, leg);
   if (leg.inherited_negotiations.empty()) return {};
   LegBindings inherited{.derived_bindings = std::exchange(leg.derived_bindings, {}),

@@ -13,7 +13,8 @@ using enum LinkRule;
 // True if this node may have missed the INVITE that links `leg` to its parent or child.
 bool may_lack_link(const TrackerState& state, const Leg& leg) {
   if (leg.is_start_missed) return true;
-  if (!leg.has_sip || (leg.answered_at != 0 && leg.answered_at < state.signaling_loss_end && leg.is_transit))
+  if (!leg.has_sip ||
+      (leg.get_answer_time() != 0 && leg.get_answer_time() < state.signaling_loss_end && leg.is_transit))
     return false;
   const bool may_lack_parent = leg.is_originated && leg.parents.empty();
   return state.signaling_loss_end != 0 &&
@@ -115,13 +116,13 @@ Leg* find_masked_dialog(const TrackerState& state, const SipMessage& message, co
   };
   const bool has_numbers = std::minmax<std::string_view>({legs[0]->from_number, legs[0]->to_number}) ==
                            std::minmax({get_sip_user(message.from), get_sip_user(message.to)});
-  return has_numbers && std::ranges::any_of(legs[0]->attempts, has_hosts) ? legs[0] : nullptr;
+  return has_numbers && std::ranges::any_of(legs[0]->get_attempts(), has_hosts) ? legs[0] : nullptr;
 }
 
 Timestamp get_link_expiry_time(const TrackerState& state, const Leg& leg) {
   if (leg.is_active() || may_lack_link(state, leg)) return kMaxTimestamp;
   // The message that ended it has yet to be forwarded.
-  return leg.has_sip ? leg.end + kForwardingWindow : 0;
+  return leg.has_sip ? leg.get_end() + kForwardingWindow : 0;
 }
 
 void expire_link_keys(TrackerState& state, Leg& leg) {

@@ -17,7 +17,7 @@ uint64_t get_upstream_transaction(const TrackerState& state, SipMessage invite) 
 }
 
 bool has_transaction(const Leg& leg, uint64_t transaction) {
-  return std::ranges::count(leg.attempts, transaction, &Attempt::transaction) != 0;
+  return std::ranges::count(leg.get_attempts(), transaction, &Attempt::transaction) != 0;
 }
 
 // Returns false unless `invite` is of one of Leg::previous_calls, which then has its transaction.
@@ -107,14 +107,15 @@ bool join_forwarded_invite(TrackerState& state, const SipMessage& invite, Hop& h
           : has_transaction(*leg, get_upstream_transaction(state, invite));
   if (!has_other_side) return assign_to_previous_call(state, *leg, invite, hop);
   // A proxy receives and forwards an INVITE before the answer, whatever a fast clock says.
-  if (leg->answered_at != 0 && !leg->is_started_by_copy && leg->answered_at + kMaxOnTimeDelay < state.now)
+  if (leg->get_answer_time() != 0 && !leg->is_started_by_copy &&
+      leg->get_answer_time() + kMaxOnTimeDelay < state.now)
     hop.send_time.earliest = std::min(hop.send_time.earliest, leg->start - kForwardingWindow);
   hop.is_of_known_call = true;
   // The leg has taken the forwarded INVITE of the caller's next call for a further attempt.
   const auto is_earlier_call = [&](const Attempt& attempt) {
     return attempt.has_request && attempt.status / 100 == 2 && attempt.source_host == hop.source.host;
   };
-  if (hop.is_received_locally() && std::ranges::any_of(leg->attempts, is_earlier_call))
+  if (hop.is_received_locally() && std::ranges::any_of(leg->get_attempts(), is_earlier_call))
     shed_calls(state, *leg, leg->previous_calls.size());
   return true;
 }

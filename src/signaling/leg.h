@@ -4,82 +4,25 @@
 
 #include <algorithm>
 
+#include "dialog/dialog_state.h"
 #include "signaling/leg_limits.h"
 #include "signaling/media_changes.h"
-#include "signaling/negotiation.h"
+#include "signaling/tracker_output.h"
 
 namespace callcap::signaling {
 
+using dialog::Acknowledgement;
+using dialog::Attempt;
+using dialog::Dialog;
+using dialog::DialogRequest;
+using dialog::EndReason;
+using dialog::HostId;
+using dialog::Negotiation;
+
 // An index in TrackerState's list of node names.
 using NodeId = uint16_t;
-inline constexpr NodeId kThisNode = 0;
+inline constexpr NodeId kThisNode = dialog::kLocalHost;
 inline constexpr NodeId kNoNode = 0xffff;
-
-// Identifies a fabric node, or an IP address outside the fabric.
-using HostId = uint64_t;
-
-// One initial INVITE transaction on one hop.
-struct Attempt {
-  uint64_t transaction = 0;  // A hash of the Via branch and the CSeq number.
-  Endpoint source;
-  Endpoint destination;
-  HostId source_host = 0;
-  HostId destination_host = 0;
-  Timestamp start = 0;
-  Timestamp end = 0;         // 0 while pending.
-  Timestamp deadline = 0;    // If not 0, it times out then.
-  uint16_t status = 0;       // Of the latest response.
-  bool has_request = false;  // False if only responses were seen.
-  bool is_repeated = false;  // The INVITE was sent again after its rejection.
-  uint32_t sequence_number = 0;
-  uint64_t rejection_tag_hash = 0;       // Of the To tag in a final response other than 2xx.
-  uint64_t answer_tag_hash = 0;          // Of the To tag in the first 2xx.
-  std::vector<SdpMedia> repeated_offer;  // If `is_repeated`, or if a 2xx can outlast its negotiation.
-  Duration end_delay = 0;                // The nominal delay of the final response.
-  Timestamp bye_time = 0;                // Of the first BYE between its hosts in the dialog of its answer.
-  uint64_t contact_hash = 0;             // Of the INVITE's Contact, or 0.
-  uint32_t branch_key = 0;               // See get_branch_key.
-  uint8_t side = 0;                      // Equal on the hops of one dialog, and higher after each B2BUA.
-  bool has_ack = false;                  // Between its hosts, in the dialog of its answer.
-  bool outlasts_dialogs = false;    // Its server ended a dialog of its own while this attempt was pending.
-  bool is_side_terminated = false;  // A BYE has ended this side of a B2BUA with the same tags on both.
-
-  bool is_pending() const { return end == 0; }
-  bool was_pending(const SendTime& time) const {
-    return is_pending() || (time.get_nominal_delay() != 0 && time.get_nominal_time() < end - end_delay);
-  }
-  void serialize(auto& archive) {
-    archive(transaction, source, destination, source_host, destination_host, start, end, deadline, status,
-            has_request, is_repeated, sequence_number, rejection_tag_hash, answer_tag_hash, repeated_offer,
-            end_delay, bye_time, contact_hash, branch_key, side, has_ack, outlasts_dialogs,
-            is_side_terminated);
-  }
-};
-
-// A dialog that was answered or terminated.
-struct Dialog {
-  uint64_t tag_hash = 0;
-  bool is_terminated = false;
-  bool is_bye_rejected = false;  // The other party may continue the dialog.
-  bool is_acknowledged = false;  // The caller has sent a request or a 2xx in it.
-  bool may_be_early = false;     // Only messages that an early dialog can have too have shown it.
-  // A B2BUA has ended one side with these tags, and the other has had no request since. Only its media stays
-  // bound.
-  bool is_dormant = false;
-
-  void serialize(auto& archive) {
-    archive(tag_hash, is_terminated, is_bye_rejected, is_acknowledged, may_be_early, is_dormant);
-  }
-};
-
-// A request inside a dialog.
-struct DialogRequest {
-  uint64_t tag_hash = 0;     // Of the callee's tag.
-  uint32_t transaction = 0;  // The lower half of an Attempt::transaction.
-  DialogRole requester = DialogRole::kCaller;
-
-  void serialize(auto& archive) { archive(tag_hash, transaction, requester); }
-};
 
 // A node that was given a binding.
 struct Delivery {
@@ -301,15 +244,6 @@ struct ReceivedMessage {
 };
 
 enum class Admission : uint8_t { kUndecided, kAdmitted, kShed };
-// Of the answer. A later request in the dialog counts as an ACK.
-enum class Acknowledgement : uint8_t {
-  kAwaited,
-  kReceived,
-  kTimedOut,
-  kBypassing,  // This node is a proxy that is not in the route of the dialog.
-};
-enum class EndReason : uint8_t { kBye, kCancelled, kRejected, kNoResponse, kRelayDelete };
-
 // The names of a leg. Set by its first SIP or control message, and by initial INVITEs.
 struct LegParties {
   std::string call_id;
@@ -321,32 +255,6 @@ struct LegParties {
 
   void serialize(auto& archive) {
     archive(call_id, from_tag, from_number, to_number, other_from_numbers, other_to_numbers);
-  }
-};
-
-// The SIP state of a leg, which dialogs.h maintains. Without SIP, control_session.h derives it.
-struct LegDialogs {
-  Timestamp answered_at = 0;
-  Timestamp end = 0;
-  Timestamp conversation_end = 0;  // As in pb::LegRecord.
-  Timestamp last_sdp_time = 0;
-  EndReason end_reason = EndReason::kNoResponse;
-  uint16_t final_status = 0;
-  Acknowledgement acknowledgement = Acknowledgement::kAwaited;
-  bool is_silence_expected = false;  // Neither audio nor a fax is negotiated in both directions.
-  bool has_srtp_keys = false;
-  std::vector<Attempt> attempts;
-  std::vector<Dialog> dialogs;
-  std::vector<DialogRequest> requests;  // The latest ones.
-  std::vector<Negotiation> negotiations;
-  std::vector<TimeRange> holds;                         // The last has an end of 0 during a hold.
-  absl::InlinedVector<uint32_t, 4> sdp_message_hashes;  // Of the latest complete messages with SDP.
-  std::vector<uint32_t> missing_message_keys;           // See missing_messages.h.
-
-  void serialize(auto& archive) {
-    archive(answered_at, end, conversation_end, last_sdp_time, end_reason, final_status, acknowledgement,
-            is_silence_expected, has_srtp_keys, attempts, dialogs, requests, negotiations, holds,
-            sdp_message_hashes, missing_message_keys);
   }
 };
 
@@ -528,7 +436,7 @@ struct LegTableEntries {
 
 // What one node knows of a leg, from its own packets or from other nodes. Times are 0 until they are known.
 struct Leg : LegParties,
-             LegDialogs,
+             dialog::DialogState,
              LegControl,
              LegLinkEvidence,
              LegMembership,
@@ -541,6 +449,9 @@ struct Leg : LegParties,
   Timestamp last_peer_item_time = 0;  // Unless `has_sip`.
   Timestamp last_signaling_time = 0;
   Timestamp last_media_time = 0;
+  Timestamp last_sdp_time = 0;
+  absl::InlinedVector<uint32_t, 4> sdp_message_hashes;  // Of the latest complete messages with SDP.
+  bool has_srtp_keys = false;
   bool has_sip = false;
   bool is_entry = false;  // Its SIP did not come from another node.
   bool is_originated = false;
@@ -567,17 +478,9 @@ struct Leg : LegParties,
   absl::InlinedVector<uint32_t, 4> callee_tag_hashes;
   absl::InlinedVector<uint64_t, 4> transaction_keys;
 
-  bool has_pending_attempt() const { return std::ranges::any_of(attempts, &Attempt::is_pending); }
-  // kMaxTimestamp unless an answer awaits its ACK.
-  Timestamp get_ack_deadline() const {
-    return has_sip && answered_at != 0 && end == 0 && acknowledgement == Acknowledgement::kAwaited
-               ? answered_at + kTransactionTimeout
-               : kMaxTimestamp;
+  bool is_active() const {
+    return has_sip ? get_end() == 0 : !local_bindings.empty() || !get_negotiations().empty();
   }
-  // As in pb::LegRecord.
-  bool has_open_side() const { return end != 0 && std::ranges::any_of(dialogs, &Dialog::is_dormant); }
-  bool is_on_hold() const { return !holds.empty() && holds.back().end == 0; }
-  bool is_active() const { return has_sip ? end == 0 : !local_bindings.empty() || !negotiations.empty(); }
   LegIdentity get_identity() const { return {id, ancestry.root, admission == Admission::kShed, call_start}; }
   // Its `call_start` also follows an earlier session that is not known to be of another call.
   LegIdentity get_packet_identity() const {
@@ -587,15 +490,16 @@ struct Leg : LegParties,
   }
 
   void serialize(auto& archive) {
-    archive(static_cast<LegParties&>(*this), static_cast<LegDialogs&>(*this), static_cast<LegControl&>(*this),
-            static_cast<LegLinkEvidence&>(*this), static_cast<LegMembership&>(*this),
-            static_cast<LegBindings&>(*this), static_cast<LegPublication&>(*this),
-            static_cast<LegCopyTimes&>(*this), static_cast<LegTableEntries&>(*this), id, start,
-            last_peer_item_time, last_signaling_time, last_media_time, has_sip, is_entry, is_originated,
-            is_transit, is_start_missed, is_setup_divided, sip_addresses, previous_calls, first_tag_hash,
-            has_accepted_request, subscription_end, is_off_route, route_node, route_hop, caller_node,
-            copy_evidence, received_route_hash, has_missed_invite, dialog_messages, first_message,
-            callee_tag_hashes, transaction_keys, is_started_by_offer, replaces_open_session);
+    archive(static_cast<LegParties&>(*this), static_cast<dialog::DialogState&>(*this),
+            static_cast<LegControl&>(*this), static_cast<LegLinkEvidence&>(*this),
+            static_cast<LegMembership&>(*this), static_cast<LegBindings&>(*this),
+            static_cast<LegPublication&>(*this), static_cast<LegCopyTimes&>(*this),
+            static_cast<LegTableEntries&>(*this), id, start, last_peer_item_time, last_signaling_time,
+            last_media_time, last_sdp_time, sdp_message_hashes, has_srtp_keys, has_sip, is_entry,
+            is_originated, is_transit, is_start_missed, is_setup_divided, sip_addresses, previous_calls,
+            first_tag_hash, has_accepted_request, subscription_end, is_off_route, route_node, route_hop,
+            caller_node, copy_evidence, received_route_hash, has_missed_invite, dialog_messages,
+            first_message, callee_tag_hashes, transaction_keys, is_started_by_offer, replaces_open_session);
   }
 };
 

@@ -25,7 +25,7 @@ uint64_t get_transaction_key(const TrackerState& state, const SipMessage& messag
   } else if (message.method == kInvite && (message.is_initial_invite() || !message.is_request())) {
     sequence_hash = state.make_key(client.address, server, message.sequence_number, false);
   }
-  return make_transaction_key(sequence_hash, get_branch_key(state, message));
+  return make_transaction_key(sequence_hash, dialog::get_branch_key(state.options.hash_key, message));
 }
 
 // Beyond the limit, the values of the setup and the latest values remain.
@@ -37,24 +37,25 @@ void add_identifier(auto& values, auto value) {
 
 Instance make_instance(const TrackerState& state, const Leg& leg) {
   const bool is_in_dialog =
-      leg.first_tag_hash != 0 || (leg.end_reason == EndReason::kBye && leg.attempts.empty());
-  const bool is_end_unknown = leg.is_start_missed && leg.end_reason == EndReason::kNoResponse;
-  Instance instance{.from_number = leg.from_number,
-                    .to_number = leg.to_number,
-                    .has_invite = !leg.is_start_missed,
-                    .has_open_side = leg.has_open_side(),
-                    .start = leg.start,
-                    .answer_time = leg.answered_at == 0 && is_in_dialog ? leg.start : leg.answered_at,
-                    .end = is_end_unknown ? 0 : leg.end,
-                    .subscription_end = leg.subscription_end,
-                    .last_time = leg.last_signaling_time,
-                    .tag_hashes = leg.callee_tag_hashes,
-                    .transaction_keys = leg.transaction_keys};
-  for (const Attempt& attempt : leg.attempts) {
+      leg.first_tag_hash != 0 || (leg.get_end_reason() == EndReason::kBye && leg.get_attempts().empty());
+  const bool is_end_unknown = leg.is_start_missed && leg.get_end_reason() == EndReason::kNoResponse;
+  Instance instance{
+      .from_number = leg.from_number,
+      .to_number = leg.to_number,
+      .has_invite = !leg.is_start_missed,
+      .has_open_side = leg.has_open_side(),
+      .start = leg.start,
+      .answer_time = leg.get_answer_time() == 0 && is_in_dialog ? leg.start : leg.get_answer_time(),
+      .end = is_end_unknown ? 0 : leg.get_end(),
+      .subscription_end = leg.subscription_end,
+      .last_time = leg.last_signaling_time,
+      .tag_hashes = leg.callee_tag_hashes,
+      .transaction_keys = leg.transaction_keys};
+  for (const Attempt& attempt : leg.get_attempts()) {
     instance.attempts.push_back({attempt.source_host, attempt.destination_host, attempt.start, attempt.end,
                                  attempt.status < 200 ? 0u : attempt.status, attempt.bye_time != 0});
   }
-  if (!leg.attempts.empty() || leg.end_reason == EndReason::kBye) return instance;
+  if (!leg.get_attempts().empty() || leg.get_end_reason() == EndReason::kBye) return instance;
   // The first message stands for the missed INVITE. A retry follows the ACK of a failure at once.
   const FirstMessage& first = leg.first_message;
   if (is_in_dialog) {
@@ -147,7 +148,7 @@ ReuseEvidence compare_message(const TrackerState& state, const Leg& leg, const S
   if (const uint64_t key = get_transaction_key(state, message, hop)) later.transaction_keys.push_back(key);
   Instance earlier = make_instance(state, leg);
   // A stateful hop matches by the top Via, whatever the message has below it.
-  if (std::ranges::count(leg.attempts, get_transaction(state, message), &Attempt::transaction) != 0)
+  if (std::ranges::count(leg.get_attempts(), get_transaction(state, message), &Attempt::transaction) != 0)
     earlier.transaction_keys.insert(earlier.transaction_keys.end(), later.transaction_keys.begin(),
                                     later.transaction_keys.end());
   return collect_reuse_evidence({&earlier, 1}, later);

@@ -18,14 +18,15 @@ constexpr Duration kMaxTimerInterval = kMinute;
 constexpr double kEvictionFill = 63.0 / 64;
 
 bool is_unanswered(const Leg& leg) {
-  return leg.has_sip && leg.dialogs.empty() && leg.inherited_negotiations.empty();
+  return leg.has_sip && leg.get_dialogs().empty() && leg.inherited_negotiations.empty();
 }
 
 // A proxy that is not in the route of a dialog never sees its BYE. It keeps the leg for as long as it has
 // space, because a later INVITE can replace the dialog.
 Duration get_answered_timeout(const TrackerState& state, const Leg& leg) {
   const bool is_media_reported = leg.media_state_time != 0 && !leg.is_media_stopped;
-  if (leg.acknowledgement != Acknowledgement::kBypassing || is_media_reported) return kAnsweredLegTimeout;
+  if (leg.get_acknowledgement() != Acknowledgement::kBypassing || is_media_reported)
+    return kAnsweredLegTimeout;
   const double utilization = state.get_leg_table_use().get_utilization();
   if (utilization > 0.6) return kMinBypassedLegTimeout;
   return utilization > 0.3 ? kMinUnansweredLegTimeout : kAnsweredLegTimeout;
@@ -69,12 +70,13 @@ void commit_leg(TrackerState& state, Leg& leg) {
       state.now);
 
   Timestamp time =
-      std::min({get_expiry_time(state, leg), leg.get_ack_deadline(), state.now + kMaxTimerInterval});
+      std::min({get_expiry_time(state, leg), leg.has_sip ? leg.get_ack_deadline() : kMaxTimestamp,
+                state.now + kMaxTimerInterval});
   if (!leg.link_keys.empty()) time = std::min(time, link_expiry_time);
   if (!leg.parent_candidates.legs.empty() && state.now < leg.start + kAssumedHepDelay)
     time = std::min(time, leg.start + kAssumedHepDelay);
   if (leg.publication_deadline != 0) time = std::min(time, leg.publication_deadline);
-  for (const Attempt& attempt : leg.attempts) {
+  for (const Attempt& attempt : leg.get_attempts()) {
     if (attempt.deadline != 0) time = std::min(time, attempt.deadline);
   }
   state.legs.schedule_timer(leg, time);
@@ -87,7 +89,7 @@ void flush_leg(TrackerState& state, Leg& leg) {
 
 void remove_leg(TrackerState& state, Leg& leg, bool has_ended) {
   if (has_ended) {
-    leg.negotiations.clear();
+    leg.take_negotiations();
     leg.inherited_negotiations.clear();
     update_bindings(state, leg);
   }

@@ -2,18 +2,19 @@
 
 #include <cstddef>
 
-#include "base/time.h"
+#include "dialog/limits.h"
 
 // docs/correlation.md states what happens beyond each limit.
 namespace callcap::signaling {
+
+using dialog::kMaxAttemptCount;
+using dialog::kMaxDialogCount;
+using dialog::kTransactionTimeout;
 
 inline constexpr size_t kMaxMgcpEndpointCount = 500'000;
 inline constexpr size_t kMaxControlTransactionCount = 500'000;
 
 // Per leg.
-inline constexpr size_t kMaxAttemptCount = 128;
-inline constexpr size_t kMaxDialogCount = 128;
-inline constexpr size_t kMaxDialogRequestCount = 16;
 inline constexpr size_t kMaxChildCount = 1024;
 inline constexpr size_t kMaxUnprovedChildCount = 16;
 inline constexpr size_t kMaxBindingCount = 256;
@@ -21,7 +22,6 @@ inline constexpr size_t kMaxDerivedBindingCount = 2 * kMaxBindingCount;  // For 
 inline constexpr size_t kMaxLinkKeyCount = 64;
 inline constexpr size_t kMaxAliasCount = 256;
 inline constexpr size_t kMaxOtherNumberCount = kMaxAttemptCount;
-inline constexpr size_t kMaxHoldCount = 64;
 inline constexpr size_t kMaxSdpMessageCount = 8;
 inline constexpr size_t kMaxMessageKeyCount = 256;
 inline constexpr size_t kMaxDialogMessageCount = 64;  // In each direction.
@@ -39,8 +39,6 @@ inline constexpr Duration kOrderingMargin = 100 * kMillisecond;
 inline constexpr Duration kRelayReplyWindow = 2 * kSecond;
 // A B2BUA forwards a message within this time.
 inline constexpr Duration kForwardingWindow = 500 * kMillisecond;
-// 64 * T1 in RFC 3261.
-inline constexpr Duration kTransactionTimeout = 32 * kSecond;
 // No retransmission of an INVITE arrives this long after its first copy.
 inline constexpr Duration kRetransmissionWindow = 40 * kSecond;
 // From the first INVITE of a call to its last attempt.

@@ -26,11 +26,12 @@ bool is_relay_node(const Leg& leg) {
 
 bool is_unacknowledged_fork(const Leg& leg, const Attempt& attempt) {
   const auto is_acknowledged_sibling = [&](const Attempt& other) {
-    const auto dialog = std::ranges::find(leg.dialogs, other.answer_tag_hash, &Dialog::tag_hash);
-    return other.source_host == attempt.source_host && dialog != leg.dialogs.end() && dialog->is_acknowledged;
+    const auto dialog = std::ranges::find(leg.get_dialogs(), other.answer_tag_hash, &Dialog::tag_hash);
+    return other.source_host == attempt.source_host && dialog != leg.get_dialogs().end() &&
+           dialog->is_acknowledged;
   };
   return attempt.answer_tag_hash != 0 && !is_acknowledged_sibling(attempt) &&
-         std::ranges::any_of(leg.attempts, is_acknowledged_sibling);
+         std::ranges::any_of(leg.get_attempts(), is_acknowledged_sibling);
 }
 
 void write_state(const TrackerState& state, const Leg& leg, pb::LegRecord& record) {
@@ -40,13 +41,13 @@ void write_state(const TrackerState& state, const Leg& leg, pb::LegRecord& recor
   record.set_to_number(escape_invalid_utf8(leg.to_number));
   record.set_start(leg.start);
   record.set_start_delay_milliseconds(leg.start_delay / kMillisecond);
-  record.set_answered_at(leg.answered_at);
-  record.set_end(leg.end);
-  if (leg.end != 0) record.set_end_reason(get_end_reason_name(leg.end_reason));
-  if (leg.end != 0 || leg.answered_at != 0) record.set_final_status(leg.final_status);
+  record.set_answered_at(leg.get_answer_time());
+  record.set_end(leg.get_end());
+  if (leg.get_end() != 0) record.set_end_reason(get_end_reason_name(leg.get_end_reason()));
+  if (leg.get_end() != 0 || leg.get_answer_time() != 0) record.set_final_status(leg.get_final_status());
   set_encrypted_outcome(leg, record);
   record.set_has_open_side(leg.has_open_side());
-  record.set_is_on_hold(leg.is_silence_expected);
+  record.set_is_on_hold(leg.is_silence_expected());
   record.set_has_srtp_keys(leg.has_srtp_keys);
   record.set_is_recording_session(leg.is_recording_session);
   record.set_replaced_party(static_cast<pb::StreamRecord::Party>(leg.replaced_party));
@@ -56,31 +57,31 @@ void write_state(const TrackerState& state, const Leg& leg, pb::LegRecord& recor
     record.add_other_from_numbers(escape_invalid_utf8(number));
   for (const std::string& number : leg.other_to_numbers)
     record.add_other_to_numbers(escape_invalid_utf8(number));
-  record.set_is_unacknowledged(leg.acknowledgement == Acknowledgement::kTimedOut);
+  record.set_is_unacknowledged(leg.get_acknowledgement() == Acknowledgement::kTimedOut);
   record.set_has_missed_invite(leg.has_missed_invite);
   record.set_is_transit(leg.is_transit);
   record.set_is_start_missed(leg.is_start_missed);
   publish_identifiers(state, leg, record);
-  if (const DialogMessages& messages = leg.dialog_messages; leg.end != 0 && messages.is_complete) {
+  if (const DialogMessages& messages = leg.dialog_messages; leg.get_end() != 0 && messages.is_complete) {
     pb::LegRecord::DialogMessages& lists = *record.mutable_dialog_messages();
     lists.mutable_sent_keys()->Add(messages.sent_keys.begin(), messages.sent_keys.end());
     lists.mutable_received_keys()->Add(messages.received_keys.begin(), messages.received_keys.end());
   }
   record.set_is_originated(leg.is_originated);
   record.set_is_from_relay(is_relay_node(leg));
-  record.set_conversation_end(leg.conversation_end);
-  for (const Attempt& attempt : leg.attempts) {
+  record.set_conversation_end(leg.get_conversation_end());
+  for (const Attempt& attempt : leg.get_attempts()) {
     pb::Attempt& entry = *record.add_attempts();
     entry.set_source(encode_endpoint(attempt.source));
     entry.set_destination(encode_endpoint(attempt.destination));
     entry.set_start(attempt.start);
     entry.set_end(attempt.end);
     if (attempt.status >= 200) entry.set_final_status(attempt.status);
-    if (leg.end == 0 || leg.has_open_side() || attempt.bye_time < leg.end)
+    if (leg.get_end() == 0 || leg.has_open_side() || attempt.bye_time < leg.get_end())
       entry.set_bye_time(attempt.bye_time);
     if (is_unacknowledged_fork(leg, attempt)) record.add_unacknowledged_forks(entry.destination());
   }
-  for (const TimeRange& hold : leg.holds) *record.add_holds() = to_proto(hold);
+  for (const TimeRange& hold : leg.get_holds()) *record.add_holds() = to_proto(hold);
   for (const auto& [time, is_direct] : leg.media_changes.get_changes()) {
     pb::LegRecord::MediaChange& change = *record.add_media_changes();
     change.set_time(time);
@@ -218,7 +219,7 @@ GapDescription describe_gap(OpenGap::Kind kind) {
 // True if the hop that seemed to be encrypted has appeared in plain text.
 bool is_disproved(const TrackerState& state, const Leg& leg, OpenGap::Kind kind) {
   if (kind == OpenGap::Kind::kMissingCopy) return !lacks_copies(leg);
-  if (kind == OpenGap::Kind::kMissingMessage) return leg.missing_message_keys.empty();
+  if (kind == OpenGap::Kind::kMissingMessage) return !leg.lacks_messages();
   if (kind == OpenGap::Kind::kEncryptedSession)
     return leg.has_sip || !leg.parents.empty() || !leg.children.empty();
   const auto has_child = [&](const auto& predicate) {
@@ -227,20 +228,20 @@ bool is_disproved(const TrackerState& state, const Leg& leg, OpenGap::Kind kind)
   };
   // A relay session was adopted before its own SIP appeared.
   const auto is_incoming_leg = [](const Leg* child) {
-    return child && std::ranges::count(child->attempts, kThisNode, &Attempt::destination_host) != 0;
+    return child && std::ranges::count(child->get_attempts(), kThisNode, &Attempt::destination_host) != 0;
   };
   const auto is_outgoing_leg = [](const Leg* child) {
     return !child || child->has_sip || child->relay_sdp_time == 0;
   };
   if (kind == OpenGap::Kind::kEncryptedIncomingHop)
-    return std::ranges::count(leg.attempts, kThisNode, &Attempt::destination_host) != 0 ||
+    return std::ranges::count(leg.get_attempts(), kThisNode, &Attempt::destination_host) != 0 ||
            !leg.parents.empty() || has_child(is_incoming_leg);
   // After a failed attempt in plain text, the one that is answered may use TLS.
   const auto explains_outcome = [&](const Attempt& attempt) {
-    return attempt.source_host == kThisNode && (leg.answered_at == 0 || attempt.status / 100 == 2);
+    return attempt.source_host == kThisNode && (leg.get_answer_time() == 0 || attempt.status / 100 == 2);
   };
   return kind == OpenGap::Kind::kEncryptedOutgoingHop &&
-         (std::ranges::any_of(leg.attempts, explains_outcome) || has_child(is_outgoing_leg));
+         (std::ranges::any_of(leg.get_attempts(), explains_outcome) || has_child(is_outgoing_leg));
 }
 
 void publish_open_gap(TrackerState& state, const Leg& leg, OpenGap& gap) {
@@ -248,13 +249,13 @@ void publish_open_gap(TrackerState& state, const Leg& leg, OpenGap& gap) {
   if (gap.can_be_disproved() && gap.key == 0)
     gap.key = state.make_key(state.options.node, leg.id, gap.kind, state.now);
   const Duration tail = has_unknown_end(leg) ? kAnsweredLegTimeout : kTransactionTimeout;
-  const TimeRange range = {gap.start, leg.end == 0 ? state.now : leg.end + tail};
+  const TimeRange range = {gap.start, leg.get_end() == 0 ? state.now : leg.get_end() + tail};
   const GapDescription description = describe_gap(gap.kind);
   pb::GapRecord& record =
       add_gap_record(state, leg, range, get_gap_reason_name(description.reason), description.message);
   record.set_affects_all_nodes(description.affects_all_nodes);
   record.set_key(gap.key);
-  record.set_is_open(leg.end == 0);
+  record.set_is_open(leg.get_end() == 0);
   state.output.records.back().set_node(state.node_names[gap.node]);
 }
 
@@ -293,7 +294,7 @@ void publish_leg(TrackerState& state, Leg& leg) {
       return !state.topology->find_owner(attempt.destination.address, attempt.start);
     };
     if (leg.is_entry || leg.refusing_node == kThisNode || is_linked ||
-        (uses_directory(state) && std::ranges::any_of(leg.attempts, leaves_cluster)))
+        (uses_directory(state) && std::ranges::any_of(leg.get_attempts(), leaves_cluster)))
       publish_refusal(state, leg, std::max(time, leg.call_start));
     return;
   }

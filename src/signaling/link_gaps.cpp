@@ -87,7 +87,7 @@ void defer_link(TrackerState& state, Leg& leg, const LinkKey& key, const std::ve
   }
   if (ids.size() == known_count) return;
   // It probably joins an established call.
-  if (candidates[0]->answered_at != 0 && awaits_late_copies(state, leg, *candidates[0], key))
+  if (candidates[0]->get_answer_time() != 0 && awaits_late_copies(state, leg, *candidates[0], key))
     leg.is_refusable = false;
   const Timestamp call_start = std::ranges::min(candidates, {}, &Leg::call_start)->call_start;
   publish_own_gap(state, leg, std::min(leg.start, call_start), kUnprovedParentMessage);
@@ -113,9 +113,12 @@ void discard_outlived_candidates(TrackerState& state, Leg& leg) {
   const auto& [key, ids] = leg.parent_candidates;
   const auto is_outlived = [&](const LegId& id) {
     const Leg* other = state.legs.find_leg(id);
-    if (!other || other->answered_at == 0 || other->answered_at >= leg.start || other->end == 0) return false;
-    if (leg.end == 0) return !leg.is_started_by_copy && state.now >= other->end + kForwardingWindow;
-    return !leg.has_late_copy && leg.end >= other->end + kForwardingWindow;
+    if (!other || other->get_answer_time() == 0 || other->get_answer_time() >= leg.start ||
+        other->get_end() == 0)
+      return false;
+    if (leg.get_end() == 0)
+      return !leg.is_started_by_copy && state.now >= other->get_end() + kForwardingWindow;
+    return !leg.has_late_copy && leg.get_end() >= other->get_end() + kForwardingWindow;
   };
   if (ids.empty() || !is_from_tag(key.rule) || state.signaling_loss_end >= leg.start ||
       !state.options.linking.link_headers.empty() || !std::ranges::all_of(ids, is_outlived))

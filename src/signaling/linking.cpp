@@ -35,13 +35,13 @@ Leg* find_named_dialog(const TrackerState& state, std::string_view value, Timest
   const std::string_view to_tag =
       std::max(find_sip_parameter(value, "to-tag"), find_sip_parameter(value, "remote-tag"));
   Leg* leg = state.find_dialog_leg(remove_sip_parameters(value), from_tag, to_tag);
-  if (!leg || !leg->has_sip || (!leg->is_active() && leg->end <= time)) return nullptr;
+  if (!leg || !leg->has_sip || (!leg->is_active() && leg->get_end() <= time)) return nullptr;
   const auto is_named = [&](const Dialog& dialog) {
     return (!dialog.is_terminated || !leg->is_active()) &&
            (dialog.tag_hash == state.make_token_key(from_tag) ||
             dialog.tag_hash == state.make_token_key(to_tag));
   };
-  return leg->dialogs.empty() || std::ranges::any_of(leg->dialogs, is_named) ? leg : nullptr;
+  return leg->get_dialogs().empty() || std::ranges::any_of(leg->get_dialogs(), is_named) ? leg : nullptr;
 }
 
 uint64_t make_transfer_key(const TrackerState& state, HostId transferee, std::string_view target) {
@@ -92,7 +92,7 @@ void link_earlier_children(TrackerState& state, Leg& leg, const SipEvent& event)
     }
   }
   for (const auto& [id, child] : children) {
-    if (child->ancestry.depth > 0 || id == leg.ancestry.root || child->attempts.empty() ||
+    if (child->ancestry.depth > 0 || id == leg.ancestry.root || child->get_attempts().empty() ||
         child->start + kOrderingMargin < std::min(event.hop.send_time.earliest, state.now - kAssumedHepDelay))
       continue;
     const bool follows_invite = child->start > send_time - kOrderingMargin;
@@ -117,7 +117,7 @@ void link_earlier_children(TrackerState& state, Leg& leg, const SipEvent& event)
         continue;
       }
     }
-    const Attempt& invite = child->attempts.front();
+    const Attempt& invite = child->get_attempts().front();
     const SipEvent sent{
         event.message,
         state.resolve_hop(invite.source, invite.destination,
@@ -184,10 +184,11 @@ bool is_requested_retry(const Attempt& attempt, const SipEvent& event) {
 void link_retry(TrackerState& state, Leg& leg, const SipEvent& event) {
   std::vector<Leg*> legs = state.legs.get_alias_index().find_legs(leg.id.call_id_hash);
   std::erase_if(legs, [&](const Leg* other) {
-    const auto last_attempt = std::ranges::find(other->attempts.rbegin(), other->attempts.rend(),
+    const auto last_attempt = std::ranges::find(other->get_attempts().rbegin(), other->get_attempts().rend(),
                                                 event.hop.source.host, &Attempt::source_host);
-    return other == &leg || other->has_retry || other->answered_at != 0 || !has_same_numbers(leg, *other) ||
-           last_attempt == other->attempts.rend() || !is_requested_retry(*last_attempt, event);
+    return other == &leg || other->has_retry || other->get_answer_time() != 0 ||
+           !has_same_numbers(leg, *other) || last_attempt == other->get_attempts().rend() ||
+           !is_requested_retry(*last_attempt, event);
   });
   if (legs.size() != 1) return;
   legs[0]->has_retry = true;
@@ -350,7 +351,7 @@ void link_to_parent(TrackerState& state, Leg& leg, Leg& parent, const LinkKey& k
 
 void link_by_invite(TrackerState& state, Leg& leg, const SipEvent& event) {
   const bool is_received_locally = event.hop.is_received_locally();
-  const bool is_first = std::ranges::none_of(leg.attempts, &Attempt::has_request);
+  const bool is_first = std::ranges::none_of(leg.get_attempts(), &Attempt::has_request);
   if (!is_first && !is_received_locally) return;
   const InviteKeys keys = extract_invite_keys(state, event);
   for (const uint64_t key : keys.own_keys) state.legs.get_link_index().prefetch_key(key);

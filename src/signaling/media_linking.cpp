@@ -10,15 +10,15 @@ namespace {
 
 // True if the host that began `child` has called `parent` too, or can have received it for `child`.
 bool has_common_host(const Leg& parent, const Leg& child) {
-  if (parent.attempts.empty() || child.attempts.empty()) return false;
-  const Attempt& sent = child.attempts.front();
+  if (parent.get_attempts().empty() || child.get_attempts().empty()) return false;
+  const Attempt& sent = child.get_attempts().front();
   const auto is_received = [&](const Attempt& attempt) {
     return attempt.destination_host == sent.source_host &&
            may_be_forwarded(attempt, sent.source, sent.destination);
   };
-  return std::ranges::any_of(parent.attempts, is_received) ||
-         (parent.attempts.front().source_host == sent.source_host &&
-          std::ranges::count(parent.attempts, sent.source_host, &Attempt::destination_host) == 0);
+  return std::ranges::any_of(parent.get_attempts(), is_received) ||
+         (parent.get_attempts().front().source_host == sent.source_host &&
+          std::ranges::count(parent.get_attempts(), sent.source_host, &Attempt::destination_host) == 0);
 }
 
 // Returns the parent and the child.
@@ -31,7 +31,7 @@ std::pair<Leg&, Leg&> order_legs(Leg& first, Leg& second) {
 void link_bridged_legs(TrackerState& state, Leg& parent, Leg& child, LinkRule rule, linking::Basis basis) {
   if (child.ancestry.depth > 0 || parent.ancestry.root == child.id || !has_common_host(parent, child)) return;
   if (!is_bridged_parent(state, child, parent, basis)) return defer_link(state, child, {rule}, {&parent});
-  state.link_history.add_unlinking_host(child.attempts.front().source_host, state.now);
+  state.link_history.add_unlinking_host(child.get_attempts().front().source_host, state.now);
   link_to_parent(state, child, parent, {rule});
   for (Leg* leg : {&child, &parent}) commit_leg(state, *leg);
 }
@@ -55,7 +55,8 @@ void match_address_pair(TrackerState& state, Leg& leg, HostId host, const Endpoi
   const std::vector<Leg*> others = find_active_legs(state.make_key(host, received, sent));
   if (others.size() != 1 || others[0] == &leg) return;
   const auto [parent, child] = order_legs(leg, *others[0]);
-  if (child.attempts.front().source_host == host && !parent.has_constant_media && !child.has_constant_media)
+  if (child.get_attempts().front().source_host == host && !parent.has_constant_media &&
+      !child.has_constant_media)
     link_bridged_legs(state, parent, child, LinkRule::kDirectMedia, linking::Basis::kReference);
 }
 
@@ -64,25 +65,25 @@ void match_address_pair(TrackerState& state, Leg& leg, HostId host, const Endpoi
 // A host that leaves the media path sends on each leg the address that it received on the other. An offer
 // counts with the other party's present address, because the answer can change that.
 void link_direct_media(TrackerState& state, Leg& leg, const SipEvent& event) {
-  if (leg.attempts.empty()) return;
+  if (leg.get_attempts().empty()) return;
   const Hop hop = event.get_forward_hop();
   const auto is_party = [&](const HopEnd& end) {
     return (end.node == kThisNode || hop.is_tapped) &&
-           (std::ranges::count(leg.attempts, end.host, &Attempt::source_host) == 0 ||
-            std::ranges::count(leg.attempts, end.host, &Attempt::destination_host) == 0);
+           (std::ranges::count(leg.get_attempts(), end.host, &Attempt::source_host) == 0 ||
+            std::ranges::count(leg.get_attempts(), end.host, &Attempt::destination_host) == 0);
   };
   if (!is_party(hop.source) && !is_party(hop.destination)) return;
   const auto is_established = [](const Negotiation& entry) {
     return entry.is_confirmed && entry.is_complete();
   };
   // A tapped leg has a negotiation for each of its hops.
-  auto negotiation = std::ranges::find_if(leg.negotiations, [&](const Negotiation& entry) {
+  auto negotiation = std::ranges::find_if(leg.get_negotiations(), [&](const Negotiation& entry) {
     return is_established(entry) && entry.parties[0].signaling.address == hop.source.endpoint.address &&
            entry.parties[1].signaling.address == hop.destination.endpoint.address;
   });
-  if (negotiation == leg.negotiations.end())
-    negotiation = std::ranges::find_if(leg.negotiations, is_established);
-  if (negotiation == leg.negotiations.end() || !negotiation->has_two_way_media()) return;
+  if (negotiation == leg.get_negotiations().end())
+    negotiation = std::ranges::find_if(leg.get_negotiations(), is_established);
+  if (negotiation == leg.get_negotiations().end() || !negotiation->has_two_way_media()) return;
   const auto& [caller, callee] = negotiation->parties;
   for (const auto& [end, own, other] :
        {std::tie(hop.source, caller, callee), std::tie(hop.destination, callee, caller)}) {

@@ -42,7 +42,7 @@ uint64_t make_transaction_key(const TrackerState& state, const MgcpMessage& mess
 
 // A hash of 0 matches every connection or endpoint.
 void erase_connections(Leg& leg, HostId gateway, uint64_t connection_hash, uint64_t endpoint_hash = 0) {
-  std::erase_if(leg.negotiations, [&](const Negotiation& connection) {
+  leg.remove_negotiations([&](const Negotiation& connection) {
     return connection.origin == gateway && (connection_hash == 0 || connection.tag_hash == connection_hash) &&
            (endpoint_hash == 0 || connection.branch_hash == endpoint_hash);
   });
@@ -159,7 +159,7 @@ void MgcpHandler::apply_command(Leg& leg, const MgcpMessage& command, const Hop&
   const uint64_t connection_hash = hash_connection_id(state_, command);
   if (has_verb(command, "DLCX")) {
     const bool is_to_gateway =
-        std::ranges::count(leg.negotiations, hop.destination.host, &Negotiation::origin) != 0;
+        std::ranges::count(leg.get_negotiations(), hop.destination.host, &Negotiation::origin) != 0;
     erase_connections(leg, (is_to_gateway ? hop.destination : hop.source).host, connection_hash);
   }
   if (has_verb(command, "CRCX") || has_verb(command, "MDCX")) {
@@ -180,10 +180,10 @@ void MgcpHandler::apply_command(Leg& leg, const MgcpMessage& command, const Hop&
 
 void MgcpHandler::apply_response(Leg& leg, const MgcpMessage& response, const Hop& hop,
                                  uint64_t connection_hash) {
-  const auto connection = std::ranges::find_if(leg.negotiations, [&](const Negotiation& entry) {
+  const auto connection = std::ranges::find_if(leg.edit_negotiations(), [&](const Negotiation& entry) {
     return entry.origin == hop.destination.host && entry.tag_hash == connection_hash;
   });
-  if (connection == leg.negotiations.end()) return;
+  if (connection == leg.edit_negotiations().end()) return;
   if (response.status >= 400) {
     if (!hop.destination.is_other_node())
       publish_event(state_, leg, hop, "relay_error", fmt::format("MGCP status {}", response.status));

@@ -83,15 +83,16 @@ bool lacks_copies(const Leg& leg) {
   if (!evidence.has_copy || leg.is_start_missed) return false;
   if (!evidence.missing_keys.empty()) return true;
   const auto has_sent_attempt = [&](uint16_t min_status, uint16_t max_status) {
-    return std::ranges::any_of(leg.attempts, [&](const Attempt& attempt) {
+    return std::ranges::any_of(leg.get_attempts(), [&](const Attempt& attempt) {
       return attempt.source_host == kThisNode && attempt.status >= min_status && attempt.status <= max_status;
     });
   };
   // A node that changes the Call-ID has the other side of a message in another leg.
   if (!has_sent_attempt(0, UINT16_MAX) ||
-      std::ranges::count(leg.attempts, kThisNode, &Attempt::destination_host) == 0)
+      std::ranges::count(leg.get_attempts(), kThisNode, &Attempt::destination_host) == 0)
     return false;
-  const bool lacks_answer = leg.answered_at != 0 && has_sent_attempt(100, 199) && !has_sent_attempt(200, 299);
+  const bool lacks_answer =
+      leg.get_answer_time() != 0 && has_sent_attempt(100, 199) && !has_sent_attempt(200, 299);
   const bool lacks_bye = has_sent_attempt(200, 299) && evidence.has_encrypted_answer &&
                          evidence.has_accepted_bye && !evidence.has_sent_bye;
   return lacks_answer || lacks_bye || !evidence.missing_forwarded_keys.empty();

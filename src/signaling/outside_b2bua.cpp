@@ -29,12 +29,12 @@ ParentEvidence find_evidence(const TrackerState& state, const Leg& parent, const
   using enum ParentEvidence;
   const IpAddress source = decode_endpoint(invite.source()).address;
   bool has_left_cluster = false, has_reached_source = false;
-  for (const Attempt& attempt : parent.attempts) {
+  for (const Attempt& attempt : parent.get_attempts()) {
     const bool was_pending = attempt.is_pending() || attempt.end + kOrderingMargin > invite.send_time();
     if (attempt.source_host != kThisNode || attempt.start > invite.send_time() + kAssumedHepDelay ||
         state.topology->find_owner(attempt.destination.address, attempt.start) ||
         !(was_pending ||
-          (attempt.status / 100 == 2 && (parent.is_active() || parent.end > invite.send_time()))))
+          (attempt.status / 100 == 2 && (parent.is_active() || parent.get_end() > invite.send_time()))))
       continue;
     has_left_cluster = true;
     has_reached_source |= attempt.destination.address == source;
@@ -119,7 +119,7 @@ void keep_for_returned_legs(TrackerState& state, Leg& leg) {
   const auto leaves_cluster = [&](const Attempt& attempt) {
     return !state.topology->find_owner(attempt.destination.address, attempt.start);
   };
-  if (!leg.link_keys.empty() && std::ranges::any_of(leg.attempts, leaves_cluster)) {
+  if (!leg.link_keys.empty() && std::ranges::any_of(leg.get_attempts(), leaves_cluster)) {
     state.legs.get_expired_link_index().add_key(
         leg, make_proxied_key(state.make_key(LinkRule::kCallId, leg.call_id)));
   }

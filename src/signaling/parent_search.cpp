@@ -22,12 +22,12 @@ bool has_child(const TrackerState& state, const Leg& parent, const auto& predica
 
 // True if a loss may hide both the end of `parent` and the INVITE of the next call with its Call-ID.
 bool may_hide_redial(const TrackerState& state, const Leg& child, const Leg& parent) {
-  if (parent.answered_at == 0 && has_address_left(state, parent) && !has_same_numbers(child, parent))
+  if (parent.get_answer_time() == 0 && has_address_left(state, parent) && !has_same_numbers(child, parent))
     return true;
   const Timestamp loss_end = std::min(state.signaling_loss_end, child.start);
   if (parent.start >= loss_end) return false;
   const bool has_outlived_loss = parent.is_active() && parent.last_signaling_time > loss_end;
-  if (parent.answered_at != 0 && parent.answered_at <= child.start)
+  if (parent.get_answer_time() != 0 && parent.get_answer_time() <= child.start)
     return !has_outlived_loss && child.start < loss_end + kMaxRingingTime;
   return !has_outlived_loss || !has_same_numbers(child, parent);
 }
@@ -205,8 +205,8 @@ class ParentSearch {
   // for one that it has connected to another leg.
   bool may_lack_child(const Leg& leg) const {
     return leg.is_active() && has_received_invite(leg, false) && !has_sent_invite(leg) &&
-           (leg.answered_at == 0 || !has_child(state_, leg, [](const Leg& child) {
-              return child.is_active() && child.answered_at != 0;
+           (leg.get_answer_time() == 0 || !has_child(state_, leg, [](const Leg& child) {
+              return child.is_active() && child.get_answer_time() != 0;
             }));
   }
 
@@ -215,7 +215,7 @@ class ParentSearch {
   std::vector<Leg*> list_answered_legs() const {
     std::vector<Leg*> legs = state_.legs.get_link_index().find_legs(key_.key);
     std::erase_if(legs, [&](const Leg* leg) {
-      return leg == &child_ || !leg->is_active() || leg->answered_at == 0 ||
+      return leg == &child_ || !leg->is_active() || leg->get_answer_time() == 0 ||
              !has_received_invite(*leg, false) || !is_corroborated(*leg) ||
              (is_known_constant(state_, *leg, key_) && !has_common_number(child_, *leg));
     });
@@ -248,7 +248,8 @@ class ParentSearch {
   std::vector<Leg*> list_recently_ended_legs() const {
     std::vector<Leg*> legs = list_ended_legs();
     std::erase_if(legs, [&](const Leg* leg) {
-      return leg == &child_ || leg->end < std::min(hop_.send_time.earliest, state_.now - kAssumedHepDelay) ||
+      return leg == &child_ ||
+             leg->get_end() < std::min(hop_.send_time.earliest, state_.now - kAssumedHepDelay) ||
              !has_received_invite(*leg, false) || !may_link_without_times(state_, child_, *leg, key_);
     });
     return legs;
@@ -268,21 +269,21 @@ class ParentSearch {
     const auto is_pending = [&](const Attempt& attempt) {
       return attempt.is_pending() || (attempt.was_pending(hop_.send_time) && has_same_numbers(child_, leg));
     };
-    return std::ranges::any_of(leg.attempts, [&](const Attempt& attempt) {
+    return std::ranges::any_of(leg.get_attempts(), [&](const Attempt& attempt) {
       return attempt.destination_host == hop_.source.host && (is_pending(attempt) || !requires_pending) &&
              may_be_forwarded(attempt, hop_.source.endpoint, hop_.destination.endpoint);
     });
   }
 
   bool has_sent_invite(const Leg& leg) const {
-    return std::ranges::count(leg.attempts, hop_.source.host, &Attempt::source_host) != 0;
+    return std::ranges::count(leg.get_attempts(), hop_.source.host, &Attempt::source_host) != 0;
   }
 
   // Without a topology, a B2BUA may send from another address than it receives on. A second call from the
   // same sender or to the same receiver is no such case.
   bool may_continue_route(const Leg& leg) const {
     return hop_.source.node == kNoNode && leg.has_pending_attempt() &&
-           std::ranges::none_of(leg.attempts, [&](const Attempt& attempt) {
+           std::ranges::none_of(leg.get_attempts(), [&](const Attempt& attempt) {
              return attempt.source_host == hop_.source.host ||
                     attempt.destination_host == hop_.destination.host;
            });
@@ -293,7 +294,8 @@ class ParentSearch {
   bool is_next_attempt(const Leg& leg) const {
     const std::string_view origin = event_.description.origin;
     const auto is_previous_attempt = [&](const Leg& sibling) {
-      return sibling.answered_at == 0 && std::abs(child_.start - sibling.end) <= kForwardingWindow &&
+      return sibling.get_answer_time() == 0 &&
+             std::abs(child_.start - sibling.get_end()) <= kForwardingWindow &&
              has_same_numbers(child_, sibling) && sibling.sdp_origin_hash == state_.make_key(origin);
     };
     return is_header_value(key_.rule) && !key_.is_placeholder && !origin.empty() &&
@@ -351,7 +353,7 @@ class ParentSearch {
     const bool has_same_caller = are_equal_numbers(leg.from_number, child_.from_number);
     const bool has_same_callee = are_equal_numbers(leg.to_number, child_.to_number);
     const bool is_forwarded =
-        !leg.children.empty() || state_.now <= leg.attempts.back().start + kForwardingWindow;
+        !leg.children.empty() || state_.now <= leg.get_attempts().back().start + kForwardingWindow;
     if (is_forwarded) return has_same_origin || has_same_caller || has_same_callee;
     if (is_sender_of_media()) return has_same_origin && has_same_caller && has_same_callee;
     return has_same_origin || (has_same_caller && has_same_callee);
@@ -406,7 +408,8 @@ Leg* resolve_parent(const TrackerState& state, const Leg& child) {
   }
   const std::optional<linking::ProvenParent> proven = linking::decide_parent(evidence).parent;
   Leg* parent = proven ? state.legs.find_leg(ids[proven->get_index()]) : nullptr;
-  const bool had_failed = parent && is_failed_first_leg(*parent, kThisNode) && parent->end <= child.start;
+  const bool had_failed =
+      parent && is_failed_first_leg(*parent, kThisNode) && parent->get_end() <= child.start;
   return had_failed ? nullptr : parent;
 }
 
@@ -419,15 +422,16 @@ bool is_bridged_parent(const TrackerState& state, const Leg& child, const Leg& p
   linking::Candidate bridged = make_candidate(parent, basis);
   // A dialer connects the leg of one agent to many calls in turn. A transfer keeps the caller.
   const bool has_had_partner = has_child(
-      state, parent, [](const Leg& leg) { return leg.has_sip && leg.answered_at != 0; },
+      state, parent, [](const Leg& leg) { return leg.has_sip && leg.get_answer_time() != 0; },
       /*counts_removed=*/true);
-  const bool is_incoming = parent.attempts.front().source_host != child.attempts.front().source_host;
+  const bool is_incoming =
+      parent.get_attempts().front().source_host != child.get_attempts().front().source_host;
   if (holds_media_port(state, parent, child) && holds_media_port(state, child, parent) &&
       (!has_had_partner || (is_incoming && has_same_caller_or_callee(child, parent))))
     bridged.facts.continuity = linking::Continuity::kSameCall;
   linking::LinkEvidence evidence{{bridged}};
   // The call that began `child` can have transferred it to an established call.
-  const bool may_be_transfer = parent.answered_at != 0 && parent.answered_at < child.start &&
+  const bool may_be_transfer = parent.get_answer_time() != 0 && parent.get_answer_time() < child.start &&
                                bridged.facts.numbers == linking::NumberMatch::kUnknown;
   for (const LegId& id : child.parent_candidates.legs) {
     const Leg* other = state.legs.find_leg(id);
@@ -439,9 +443,9 @@ bool is_bridged_parent(const TrackerState& state, const Leg& child, const Leg& p
 }
 
 bool is_failed_first_leg(const Leg& parent, HostId host) {
-  return parent.answered_at == 0 && !parent.is_active() && parent.ancestry.depth == 0 &&
-         std::ranges::count(parent.attempts, host, &Attempt::source_host) != 0 &&
-         std::ranges::count(parent.attempts, host, &Attempt::destination_host) == 0;
+  return parent.get_answer_time() == 0 && !parent.is_active() && parent.ancestry.depth == 0 &&
+         std::ranges::count(parent.get_attempts(), host, &Attempt::source_host) != 0 &&
+         std::ranges::count(parent.get_attempts(), host, &Attempt::destination_host) == 0;
 }
 
 bool is_one_call(const std::vector<Leg*>& legs) {
@@ -469,7 +473,7 @@ bool awaits_late_copies(const TrackerState& state, const Leg& child, const Leg& 
     return !follows_time(invite_time.timestamp) && !follows_time(invite_time.latest);
   // If another call turns out to have the Call-ID, shed_overlapping_calls undoes the link.
   if (!is_reused && state.now >= child.start + kAssumedHepDelay) return false;
-  if (parent.answered_at != 0) return parent.last_send_time < child.start;
+  if (parent.get_answer_time() != 0) return parent.last_send_time < child.start;
   return parent.has_late_copy && parent.last_send_time + kForwardingWindow < child.start;
 }
 
@@ -486,7 +490,7 @@ bool is_only_use_of_call_id(const TrackerState& state, const Leg& parent, const 
 }
 
 bool awaits_answer_of_caller(const Leg& leg) {
-  return std::ranges::any_of(leg.negotiations, [](const Negotiation& negotiation) {
+  return std::ranges::any_of(leg.get_negotiations(), [](const Negotiation& negotiation) {
     return negotiation.parties[0].media.empty() && !negotiation.parties[1].media.empty();
   });
 }

@@ -9,16 +9,17 @@ namespace callcap::signaling {
 namespace {
 
 bool has_key(const Leg& leg, uint64_t key) {
-  return std::ranges::count(leg.attempts, key, &Attempt::transaction) != 0 ||
+  return std::ranges::count(leg.get_attempts(), key, &Attempt::transaction) != 0 ||
          std::ranges::count(leg.callee_tag_hashes, static_cast<uint32_t>(key)) != 0 ||
-         std::ranges::count(leg.requests, static_cast<uint32_t>(key), &DialogRequest::transaction) != 0 ||
-         std::ranges::count(leg.dialogs, key, &Dialog::tag_hash) != 0 ||
-         std::ranges::count(leg.negotiations, key, &Negotiation::tag_hash) != 0;
+         std::ranges::count(leg.get_requests(), static_cast<uint32_t>(key), &DialogRequest::transaction) !=
+             0 ||
+         std::ranges::count(leg.get_dialogs(), key, &Dialog::tag_hash) != 0 ||
+         std::ranges::count(leg.get_negotiations(), key, &Negotiation::tag_hash) != 0;
 }
 
 // True if an INVITE of `leg` has the Via branch and CSeq of one of `call`.
 bool repeats_branch(const Leg& leg, const PreviousCall& call) {
-  return std::ranges::any_of(leg.attempts, [&](const Attempt& attempt) {
+  return std::ranges::any_of(leg.get_attempts(), [&](const Attempt& attempt) {
     return std::ranges::count(call.keys, static_cast<uint32_t>(attempt.transaction)) != 0;
   });
 }
@@ -39,11 +40,11 @@ void add_previous_call(const TrackerState& state, Leg& leg) {
   for (const OpenGap& gap : leg.gaps) {
     if (gap.kind == OpenGap::Kind::kEncryptedIncomingHop) call.incoming_gap_key = gap.key;
   }
-  for (const Attempt& attempt : leg.attempts) call.keys.push_back(attempt.transaction);
-  for (const Dialog& dialog : leg.dialogs) call.keys.push_back(dialog.tag_hash);
+  for (const Attempt& attempt : leg.get_attempts()) call.keys.push_back(attempt.transaction);
+  for (const Dialog& dialog : leg.get_dialogs()) call.keys.push_back(dialog.tag_hash);
   call.keys.insert(call.keys.end(), leg.callee_tag_hashes.begin(), leg.callee_tag_hashes.end());
-  for (const DialogRequest& request : leg.requests) call.keys.push_back(request.transaction);
-  call.is_answered = !leg.dialogs.empty();
+  for (const DialogRequest& request : leg.get_requests()) call.keys.push_back(request.transaction);
+  call.is_answered = !leg.get_dialogs().empty();
   if (calls.size() > kMaxRecentCallCount) {
     call.range.start = calls.back().range.start;
     call.is_merged = true;

@@ -30,7 +30,7 @@ void update_refer_subscription(TrackerState& state, Leg& leg, const SipMessage& 
   const std::optional<Duration> remaining = is_accepted ? kMaxRingingTime : find_remaining_time(message);
   if (!remaining) return;
   leg.subscription_end = *remaining == 0 ? 0 : state.now + *remaining;
-  if (leg.end != 0) state.mark_changed(leg);
+  if (leg.get_end() != 0) state.mark_changed(leg);
 }
 
 }  // namespace callcap::signaling

@@ -43,9 +43,9 @@ bool is_of_unseen_call(const TrackerState& state, const Leg& leg, const RelayMes
   const auto is_known = [&](const std::string& tag) {
     return std::ranges::count(leg.callee_tag_hashes, static_cast<uint32_t>(state.make_token_key(tag))) != 0;
   };
-  return leg.has_sip && leg.end_reason == EndReason::kBye && leg.end != 0 && !leg.is_started_by_copy &&
-         !command.media.empty() && !command.to_tag.empty() && !is_known(command.to_tag) &&
-         !is_known(command.from_tag);
+  return leg.has_sip && leg.get_end_reason() == EndReason::kBye && leg.get_end() != 0 &&
+         !leg.is_started_by_copy && !command.media.empty() && !command.to_tag.empty() &&
+         !is_known(command.to_tag) && !is_known(command.from_tag);
 }
 
 // Gives each call on this node a gap for the present packet.
@@ -330,7 +330,7 @@ void RelayHandler::apply_command(Leg& leg, const RelayMessage& command, const Ho
     if (!reports_events(hop) || std::ranges::count(leg.published_relay_flags, flag) != 0) continue;
     publish_event(state_, leg, hop, "relay_flag", leg.published_relay_flags.emplace_back(flag));
   }
-  const size_t negotiation_count = leg.negotiations.size();
+  const size_t negotiation_count = leg.get_negotiations().size();
   RelaySession session(state_, leg, hop);
   if (command.media.empty() && !transaction.is_rtpproxy && hop.is_received_locally()) {
     if (std::optional<PendingOffer> offer = session.find_pending_offer())
@@ -343,7 +343,7 @@ void RelayHandler::apply_command(Leg& leg, const RelayMessage& command, const Ho
   if (side) side->get_party(transaction.sender).signaling.address = command.signaling_address;
   if (command.operation == RelayOperation::kSubscribe)
     side = update_subscription(leg, hop, transaction, command);
-  commit_control_leg(state_, leg, side || leg.negotiations.size() != negotiation_count);
+  commit_control_leg(state_, leg, side || leg.get_negotiations().size() != negotiation_count);
 }
 
 void RelayHandler::apply_reply(Leg& leg, RelayMessage reply, const Hop& hop, const Transaction& transaction) {
@@ -385,7 +385,7 @@ Negotiation* RelayHandler::update_side(Leg& leg, const Hop& hop, const Transacti
   if (leg.has_sip && !hop.is_received_locally())
     leg.has_own_relay_party |= has_unannounced_port(state_, leg, media);
   // The controller of another relay learns the same addresses from SIP.
-  const bool is_redundant = leg.has_sip && ((leg.end != 0 && !leg.has_open_side()) ||
+  const bool is_redundant = leg.has_sip && ((leg.get_end() != 0 && !leg.has_open_side()) ||
                                             (!hop.is_received_locally() && !leg.has_own_relay_party));
   if (media.empty() || transaction.operation == RelayOperation::kOther ||
       transaction.operation == RelayOperation::kSubscribe || is_redundant)

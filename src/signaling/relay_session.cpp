@@ -15,7 +15,7 @@ RelaySession::RelaySession(TrackerState& state, Leg& leg, const Hop& hop)
       callee_origin_(state.make_key(hop.destination.endpoint, DialogRole::kCallee)) {}
 
 Negotiation* RelaySession::find_fork_side(const auto& predicate) const {
-  for (Negotiation& side : std::views::reverse(leg_.negotiations)) {
+  for (Negotiation& side : std::views::reverse(leg_.edit_negotiations())) {
     if (side.origin == callee_origin_ && predicate(side)) return &side;
   }
   return nullptr;
@@ -23,7 +23,7 @@ Negotiation* RelaySession::find_fork_side(const auto& predicate) const {
 
 Negotiation* RelaySession::open_side(DialogRole facing, const RelayFork& fork) {
   if (facing == DialogRole::kCaller) return open_control_negotiation(state_, leg_, hop_, caller_origin_, 0);
-  std::vector<Negotiation>& sides = leg_.negotiations;
+  const std::span<Negotiation> sides = leg_.edit_negotiations();
   if (Negotiation* known = find_fork_side([&](const Negotiation& side) {
         return side.tag_hash == fork.tag_hash && (fork.tag_hash != 0 || side.branch_hash == fork.branch_hash);
       })) {
@@ -45,7 +45,7 @@ Negotiation* RelaySession::open_side(DialogRole facing, const RelayFork& fork) {
     };
     if (is_branch_known || !find_fork_side(is_other_branch)) {
       side.branch_hash = offer->branch_hash;
-      std::erase_if(sides, [&](const Negotiation& other) {
+      leg_.remove_negotiations([&](const Negotiation& other) {
         return other.origin == callee_origin_ && other.tag_hash == 0 && other.branch_hash == side.branch_hash;
       });
     }
@@ -55,8 +55,8 @@ Negotiation* RelaySession::open_side(DialogRole facing, const RelayFork& fork) {
 
 void RelaySession::delete_sides(const RelayFork& fork) {
   const auto erase_forks = [&](const auto& predicate) {
-    std::erase_if(leg_.negotiations,
-                  [&](const Negotiation& side) { return side.origin == callee_origin_ && predicate(side); });
+    leg_.remove_negotiations(
+        [&](const Negotiation& side) { return side.origin == callee_origin_ && predicate(side); });
   };
   const auto has_branch = [&](const Negotiation& side) { return side.branch_hash == fork.branch_hash; };
   const auto has_tag = [&](const Negotiation& side) { return side.tag_hash == fork.tag_hash; };
@@ -80,9 +80,9 @@ std::optional<PendingOffer> RelaySession::find_pending_offer() const {
     return is_side(side) &&
            (!side.parties[0].offered_media.empty() || !side.parties[1].offered_media.empty());
   };
-  if (std::ranges::none_of(leg_.negotiations, is_pending)) return std::nullopt;
+  if (std::ranges::none_of(leg_.get_negotiations(), is_pending)) return std::nullopt;
   PendingOffer offer{leg_.relay_sdp_time};
-  for (const Negotiation& side : leg_.negotiations) {
+  for (const Negotiation& side : leg_.get_negotiations()) {
     if (!is_side(side)) continue;
     const DialogRole facing = side.origin == caller_origin_ ? DialogRole::kCaller : DialogRole::kCallee;
     offer.signaling_addresses[static_cast<size_t>(facing)] = side.get_party(facing).signaling.address;
@@ -124,8 +124,8 @@ void RelaySession::delete_all_sides() {
   release_relay_addresses(state_, leg_);
   leg_.has_relay_session = false;
   const Negotiation* latest = find_fork_side([](const Negotiation&) { return true; });
-  if (!leg_.has_sip && latest && latest->is_complete()) leg_.dialogs = {{latest->tag_hash, true}};
-  std::erase_if(leg_.negotiations, [&](const Negotiation& side) { return is_side(side); });
+  if (!leg_.has_sip && latest && latest->is_complete()) leg_.set_dialogs({{latest->tag_hash, true}});
+  leg_.remove_negotiations([&](const Negotiation& side) { return is_side(side); });
 }
 
 }  // namespace callcap::signaling

@@ -38,8 +38,8 @@ void publish_past_link(TrackerState& state, const pb::SignalingItem& item, const
 }  // namespace
 
 void remember_removed_leg(TrackerState& state, const Leg& leg) {
-  RemovedLegs::Entry entry{leg.id, {leg.start, state.now}, leg.end == 0 ? state.now : leg.end};
-  for (const Attempt& attempt : leg.attempts) {
+  RemovedLegs::Entry entry{leg.id, {leg.start, state.now}, leg.get_end() == 0 ? state.now : leg.get_end()};
+  for (const Attempt& attempt : leg.get_attempts()) {
     if (attempt.source_host == kThisNode &&
         !state.topology->find_owner(attempt.destination.address, attempt.start))
       entry.outside_callee = attempt.destination.address;

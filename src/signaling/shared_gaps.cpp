@@ -32,7 +32,7 @@ void SharedGaps::publish_gaps(Timestamp time) {
     };
     publish_range(make_call_id_key(leg->id.call_id_hash), GapReason::kAmbiguous,
                   "a message without tags matches several calls with one Call-ID");
-    for (const Attempt& attempt : leg->attempts) {
+    for (const Attempt& attempt : leg->get_attempts()) {
       publish_range(make_key(Cause::kOverflow, attempt.source_host, attempt.destination_host),
                     GapReason::kLimitExceeded,
                     "packets on a SIP hop exceeded a reassembly limit, which may hide a media address");

@@ -63,18 +63,9 @@ std::set<Timestamp> list_change_times(const std::vector<AddressOwner>& history,
   return times;
 }
 
-// The legs that this node originates next continue the attempts that it saw before it was known as an owner.
-void adopt_attempts(Leg& leg, const IpAddress& address) {
-  for (Attempt& attempt : leg.attempts) {
-    if (attempt.source_host == kThisNode || attempt.destination_host == kThisNode) continue;
-    if (attempt.source.address == address) attempt.source_host = kThisNode;
-    if (attempt.destination.address == address) attempt.destination_host = kThisNode;
-  }
-}
-
 bool is_in_setup(const Leg& leg, const TimeRange& range) {
-  if (leg.attempts.empty()) return false;
-  const Timestamp setup_end = leg.answered_at != 0 ? leg.answered_at : leg.end;
+  if (leg.get_attempts().empty()) return false;
+  const Timestamp setup_end = leg.get_answer_time() != 0 ? leg.get_answer_time() : leg.get_end();
   return setup_end == 0 || setup_end >= range.start;
 }
 
@@ -170,8 +161,8 @@ void record_dialog_message(const TrackerState& state, Leg& leg, const SipEvent& 
   }
   const bool is_initial =
       event.requester == DialogRole::kCaller &&
-      std::ranges::count(leg.attempts, message.sequence_number, &Attempt::sequence_number) != 0;
-  if (message.to_tag.empty() || message.method == SipMethod::kBye || is_initial || leg.end != 0) return;
+      std::ranges::count(leg.get_attempts(), message.sequence_number, &Attempt::sequence_number) != 0;
+  if (message.to_tag.empty() || message.method == SipMethod::kBye || is_initial || leg.get_end() != 0) return;
   // A NAT can hide from the sender that the destination is a node.
   if (hop.source.node == kNoNode) return;
   std::vector<uint32_t>& keys = hop.source.node == kThisNode ? messages.sent_keys : messages.received_keys;
@@ -187,7 +178,7 @@ bool has_address_moved(const TrackerState& state, const Leg& leg) {
     return owner.basis <= AddressOwner::Basis::kSendsMedia && time > leg.start - kAddressMoveMargin &&
            time <= state.now;
   };
-  return std::ranges::any_of(leg.attempts, [&](const Attempt& attempt) {
+  return std::ranges::any_of(leg.get_attempts(), [&](const Attempt& attempt) {
     const Endpoint& local = attempt.source_host == kThisNode ? attempt.source : attempt.destination;
     return std::ranges::any_of(state.topology->get_history(local.address), is_later_release);
   });
@@ -230,7 +221,9 @@ void SipAddressMoves::add_topology_change(const Topology& previous, const Topolo
     }
     if (has_owned_address(*state_.topology, state_.options.node, address) &&
         !has_owned_address(previous, state_.options.node, address)) {
-      for (Leg* leg : state_.legs.list_legs()) adopt_attempts(*leg, address);
+      // The legs that this node originates next continue the attempts that it saw before it was known as an
+      // owner.
+      for (Leg* leg : state_.legs.list_legs()) leg->adopt_attempts(address);
     }
   }
 }

@@ -51,8 +51,8 @@ void set_first_message(const TrackerState& state, Leg& leg, const SipEvent& even
 // retransmission would be later.
 bool is_overtaken_invite(const TrackerState& state, const Leg& leg, const SipEvent& event) {
   return event.hop.is_hep_copy && leg.is_start_missed && event.message.is_initial_invite() &&
-         state.now < leg.start + kForwardingWindow / 2 && leg.attempts.size() == 1 &&
-         leg.attempts[0].transaction == get_transaction(state, event.message);
+         state.now < leg.start + kForwardingWindow / 2 && leg.get_attempts().size() == 1 &&
+         leg.get_attempts()[0].transaction == get_transaction(state, event.message);
 }
 
 // True if `event` shows that the first request of `leg` can have been in an early dialog. The CSeq of a
@@ -60,7 +60,7 @@ bool is_overtaken_invite(const TrackerState& state, const Leg& leg, const SipEve
 bool continues_earlier_setup(const Leg& leg, const SipEvent& event) {
   return event.requester == DialogRole::kCaller && may_belong_to_setup(event.message) &&
          (leg.first_message.is_from_callee
-              ? std::ranges::all_of(leg.dialogs, &Dialog::may_be_early)
+              ? std::ranges::all_of(leg.get_dialogs(), &Dialog::may_be_early)
               : event.message.sequence_number < leg.first_message.sequence_number);
 }
 
@@ -76,8 +76,8 @@ void start_sip(TrackerState& state, Leg& leg, const SipEvent& event) {
   leg.is_started_by_copy = event.hop.is_hep_copy;
   if (leg.is_started_by_copy) leg.first_copy_time = event.hop.send_time;
   backdate_start(leg, event.hop.send_time.get_nominal_time(), /*is_confirmed=*/false);
-  leg.end = 0;
-  leg.dialogs.clear();
+  leg.set_end(0);
+  leg.set_dialogs({});
   set_first_message(state, leg, event);
   leg.is_refusable &= !leg.is_start_missed;
   leg.dialog_messages = {.is_complete = !leg.is_start_missed};
@@ -137,8 +137,8 @@ void detect_missed_invite(TrackerState& state, Leg& leg, const SipEvent& event) 
   const auto is_not_earlier = [&](const Attempt& attempt) {
     return attempt.sequence_number >= message.sequence_number;
   };
-  if (std::ranges::count(leg.attempts, transaction, &Attempt::transaction) != 0 ||
-      !(leg.dialogs.empty() || std::ranges::any_of(leg.attempts, is_not_earlier)))
+  if (std::ranges::count(leg.get_attempts(), transaction, &Attempt::transaction) != 0 ||
+      !(leg.get_dialogs().empty() || std::ranges::any_of(leg.get_attempts(), is_not_earlier)))
     return;
   leg.has_missed_invite = true;
   state.mark_changed(leg);
@@ -167,7 +167,7 @@ bool is_setup_captured(const TrackerState& state, const Leg& leg) {
 bool is_setup_response_with_sdp(const Leg& leg, const SipEvent& event) {
   return !event.message.is_request() && event.message.status < 300 && !event.description.media.empty() &&
          std::ranges::any_of(
-             leg.attempts,
+             leg.get_attempts(),
              [](const Attempt& attempt) {
                return attempt.destination_host == kThisNode && attempt.is_pending();
              });
@@ -188,11 +188,12 @@ bool controls_relay_without_linked_leg(const TrackerState& state, const Leg& leg
 // precedes the ACK.
 void detect_hidden_caller(TrackerState& state, Leg& leg, const SipEvent& event) {
   if (event.hop.source.node != kThisNode || event.requester != DialogRole::kCaller || !leg.is_originated ||
-      leg.is_start_missed || std::ranges::count(leg.attempts, kThisNode, &Attempt::destination_host) != 0 ||
+      leg.is_start_missed ||
+      std::ranges::count(leg.get_attempts(), kThisNode, &Attempt::destination_host) != 0 ||
       !controls_relay_without_linked_leg(state, leg))
     return;
   const bool is_answer_acknowledged =
-      event.message.method == SipMethod::kAck && leg.answered_at > state.signaling_loss_end;
+      event.message.method == SipMethod::kAck && leg.get_answer_time() > state.signaling_loss_end;
   if (event.message.is_initial_invite() ? is_setup_captured(state, leg) : is_answer_acknowledged)
     state.open_gap(leg, OpenGap::Kind::kEncryptedIncomingHop, leg.start - UnreadableTraffic::kReactionTime);
 }
@@ -207,7 +208,7 @@ void detect_encrypted_hops(TrackerState& state, Leg& leg, const SipEvent& event)
     return;
   const bool has_second_side = controls_relay_without_linked_leg(state, leg) && !leg.is_start_missed &&
                                state.signaling_loss_end < leg.start;
-  const bool has_sent_invite = std::ranges::count(leg.attempts, kThisNode, &Attempt::source_host) != 0;
+  const bool has_sent_invite = std::ranges::count(leg.get_attempts(), kThisNode, &Attempt::source_host) != 0;
   const auto may_be_origin = [&](const Attempt& attempt) {
     return attempt.source_host == kThisNode && (attempt.is_pending() || attempt.status / 100 == 2 ||
                                                 attempt.status / 100 == message.status / 100);
@@ -216,10 +217,10 @@ void detect_encrypted_hops(TrackerState& state, Leg& leg, const SipEvent& event)
   if (message.is_initial_invite()) {
     const Timestamp cause_time = leg.start - UnreadableTraffic::kReactionTime;
     const bool has_hidden_cause = state.unreadable.has_received_sip_since(cause_time);
-    if (is_encrypted_via(message.second_via) || (has_hidden_cause && leg.attempts.empty()))
+    if (is_encrypted_via(message.second_via) || (has_hidden_cause && leg.get_attempts().empty()))
       state.open_gap(leg, kEncryptedIncomingHop, cause_time);
   } else if (is_response_from_encrypted_hop(message)) {
-    const bool is_other_attempt = has_sent_invite && std::ranges::none_of(leg.attempts, may_be_origin);
+    const bool is_other_attempt = has_sent_invite && std::ranges::none_of(leg.get_attempts(), may_be_origin);
     state.open_gap(leg, is_other_attempt ? kEncryptedAttempt : kEncryptedOutgoingHop, leg.start);
   } else if (!has_sent_invite && leg.has_pending_attempt() && !message.is_request() &&
              message.status != 100) {
@@ -275,7 +276,7 @@ bool has_media_address(const Negotiation::Party& party, const IpAddress& address
 }
 
 bool has_media_address(const Leg& leg, const IpAddress& address) {
-  return std::ranges::any_of(leg.negotiations, [&](const Negotiation& negotiation) {
+  return std::ranges::any_of(leg.get_negotiations(), [&](const Negotiation& negotiation) {
     return std::ranges::any_of(negotiation.parties, [&](const Negotiation::Party& party) {
       return has_media_address(party, address);
     });
@@ -288,7 +289,7 @@ bool has_received_address(const TrackerState& state, const Leg& leg, const IpAdd
     return has_media_address(party, address) && !party.signaling.address.is_host_scoped() &&
            !has_owned_address(*state.topology, state.options.node, party.signaling.address);
   };
-  return std::ranges::any_of(leg.negotiations, [&](const Negotiation& negotiation) {
+  return std::ranges::any_of(leg.get_negotiations(), [&](const Negotiation& negotiation) {
     return !negotiation.is_control && std::ranges::any_of(negotiation.parties, is_other_host);
   });
 }
@@ -395,7 +396,6 @@ void apply_message(TrackerState& state, const DialogMatch& match, const SipMessa
     state.mark_changed(leg);
   if (is_overtaken_invite(state, leg, event)) set_first_message(state, leg, event);
   record_identifiers(state, leg, event);
-  record_dialog_request(state, leg, event);
   if (!callee_tag.empty())
     state.legs.get_alias_index().add_key(leg, state.make_id(message.call_id, callee_tag).tag_hash);
   if (!event.description.media.empty()) leg.last_sdp_time = state.now;
@@ -417,7 +417,7 @@ void apply_message(TrackerState& state, const DialogMatch& match, const SipMessa
     if (hop.source.node == kThisNode && message.method == SipMethod::kInvite)
       check_unreadable_control(state, leg);
   }
-  const size_t negotiation_count = leg.negotiations.size();
+  const size_t negotiation_count = leg.get_negotiations().size();
   update_dialogs(state, leg, event);
   const bool has_ended_inherited_media = end_replaced_media(leg, event);
   link_by_dialog(state, leg, event);
@@ -440,7 +440,8 @@ void apply_message(TrackerState& state, const DialogMatch& match, const SipMessa
     state.open_gap(leg, OpenGap::Kind::kMulticast, leg.start);
   check_description(state, leg, event.description);
   check_description(state, leg, event.early_session);
-  if (may_change_media(event) || has_ended_inherited_media || leg.negotiations.size() != negotiation_count)
+  if (may_change_media(event) || has_ended_inherited_media ||
+      leg.get_negotiations().size() != negotiation_count)
     update_bindings(state, leg, make_hep_origin(hop.hep_sender_key, hop.send_time));
   end_bypassed_bindings(state, leg);
   commit_leg(state, leg);

@@ -428,9 +428,9 @@ void Tracker::add_media_bridge(const MediaBridge& bridge) {
 Timestamp Tracker::find_dialog_end(const LegId& leg, Timestamp time) const {
   const Leg* entry = implementation_->get_state().legs.find_leg(leg);
   if (!entry || !entry->has_sip || entry->start > time ||
-      entry->acknowledgement == Acknowledgement::kBypassing)
+      entry->get_acknowledgement() == Acknowledgement::kBypassing)
     return 0;
-  return entry->end == 0 ? kMaxTimestamp : entry->end;
+  return entry->get_end() == 0 ? kMaxTimestamp : entry->get_end();
 }
 
 std::vector<std::string> Tracker::list_media_nodes(const LegId& leg) {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/leg_id.h"
+#include "dialog/dialog_role.h"
 #include "proto/records.pb.h"
 #include "protocol/captured_packet.h"
 #include "protocol/key_hash.h"
@@ -11,8 +12,6 @@
 #include "sip_input/send_time.h"
 
 namespace callcap {
-
-enum class DialogRole : uint8_t { kCaller, kCallee };
 
 // Legs with the same root belong to one call. The root changes when the node learns of an ancestor.
 struct LegIdentity {

@@ -38,7 +38,7 @@ bool is_discovery_time(const DerivedBinding& derived, Timestamp stream_start) {
 
 // True if a node reported that the media of `leg` had stopped. A call without a BYE keeps its bindings.
 bool follows_media_end(const Leg& leg, Timestamp stream_start) {
-  return leg.is_media_stopped && !leg.is_silence_expected &&
+  return leg.is_media_stopped && !leg.is_silence_expected() &&
          TimeRange{leg.last_signaling_time, stream_start - kMinSilenceAfterStop}.contains(
              leg.media_state_time);
 }

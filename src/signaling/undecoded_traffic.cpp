@@ -49,7 +49,8 @@ void UndecodedTraffic::publish_events(Timestamp time) {
 
 bool UndecodedTraffic::publish_event(const Leg& leg) {
   const Timestamp start = leg.start != 0 ? leg.start : leg.call_start;
-  const TimeRange window = {start - kLegMargin, leg.end != 0 ? leg.end + kLegMargin : kMaxTimestamp};
+  const TimeRange window = {start - kLegMargin,
+                            leg.get_end() != 0 ? leg.get_end() + kLegMargin : kMaxTimestamp};
   const auto find_overlap = [&](HostId host) {
     const auto entry = ranges_.find(host);
     return entry == ranges_.end() ? TimeRange{} : intersect_ranges(entry->second, window);
@@ -59,7 +60,7 @@ bool UndecodedTraffic::publish_event(const Leg& leg) {
   event.set_kind(get_gap_reason_name(GapReason::kUndecodedTraffic));
   *event.mutable_range() = to_proto(find_overlap(kAnyHost));
   if (!find_overlap(kThisNode).is_empty()) event.set_source(encode_endpoint({}));
-  for (const Attempt& attempt : leg.attempts) {
+  for (const Attempt& attempt : leg.get_attempts()) {
     if (!find_overlap(attempt.source_host).is_empty()) event.set_source(encode_endpoint(attempt.source));
     if (!find_overlap(attempt.destination_host).is_empty())
       event.set_source(encode_endpoint(attempt.destination));

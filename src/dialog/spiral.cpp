@@ -1,23 +1,21 @@
-#include "signaling/spiral.h"
+#include "dialog/spiral.h"
 
-#include "signaling/dialogs.h"
-
-namespace callcap::signaling {
+namespace callcap::dialog {
 namespace {
 
 using Passes = absl::InlinedVector<Negotiation*, 2>;
 
 // Returns the passes in the order in which a request of `requester` takes them.
-Passes list_passes(Leg& leg, const Negotiation& match, DialogRole requester) {
+Passes list_passes(DialogState& state, const Negotiation& match, DialogRole requester) {
   Passes passes;
-  for (Negotiation& other : leg.negotiations) {
+  for (Negotiation& other : state.edit_negotiations()) {
     if (!other.is_control && other.tag_hash == match.tag_hash &&
         other.parties[0].signaling.address == match.parties[0].signaling.address &&
         other.parties[1].signaling == match.parties[1].signaling)
       passes.push_back(&other);
   }
   std::ranges::sort(passes, {}, [&](const Negotiation* pass) {
-    return std::pair(std::ranges::find(leg.attempts, pass->origin, get_origin), pass);
+    return std::pair(std::ranges::find(state.get_attempts(), pass->origin, get_origin), pass);
   });
   if (requester == DialogRole::kCallee) std::ranges::reverse(passes);
   return passes;
@@ -25,9 +23,9 @@ Passes list_passes(Leg& leg, const Negotiation& match, DialogRole requester) {
 
 }  // namespace
 
-Negotiation& select_spiral_pass(Leg& leg, Negotiation& match, const SipEvent& event, uint64_t transaction) {
-  const Passes passes = list_passes(leg, match, event.requester);
-  const auto hash = static_cast<uint32_t>(transaction);
+Negotiation& select_spiral_pass(DialogState& state, Negotiation& match, const DialogEvent& event) {
+  const Passes passes = list_passes(state, match, event.requester);
+  const auto hash = static_cast<uint32_t>(event.transaction);
   for (Negotiation* pass : passes) {
     const Negotiation::Party& party = pass->get_party(event.requester);
     if (std::ranges::count(party.transactions, hash) != 0 || party.ack_transaction == hash) return *pass;
@@ -42,4 +40,4 @@ Negotiation& select_spiral_pass(Leg& leg, Negotiation& match, const SipEvent& ev
   return match;
 }
 
-}  // namespace callcap::signaling
+}  // namespace callcap::dialog

@@ -1,25 +1,26 @@
-#include "signaling/missing_messages.h"
+// A capture can lack packets without reporting a loss, as on an oversubscribed mirror port. A response
+// implies its request, and a message inside a dialog the final response to its INVITE. Either can have had
+// SDP.
 
-#include "signaling/dialogs.h"
-#include "signaling/leg_history.h"
+#include "dialog/dialog_state.h"
 
-namespace callcap::signaling {
+namespace callcap::dialog {
 namespace {
 
 using enum SipMethod;
 
 // Identifies the final response to an INVITE on the hop of `event`. The ACK of a 2xx has another Via branch.
-uint32_t make_response_key(const SipEvent& event, DialogRole requester, uint32_t sequence_number) {
-  const Hop hop = event.get_forward_hop();
+uint32_t make_response_key(const DialogEvent& event, DialogRole requester, uint32_t sequence_number) {
+  const DialogEvent::Hop& hop = event.hop;
   return hash_values(hop.source.host, hop.destination.host, requester, sequence_number);
 }
 
 // Returns the last attempt on the hop of `event`, unless one has been answered or has had its CSeq rejected.
-const Attempt* find_unanswered_attempt(const Leg& leg, const SipEvent& event) {
-  const Hop hop = event.get_forward_hop();
+const Attempt* find_unanswered_attempt(const DialogState& state, const DialogEvent& event) {
+  const DialogEvent::Hop& hop = event.hop;
   const Attempt* unanswered = nullptr;
   int64_t rejected_number = -1;
-  for (const Attempt& attempt : leg.attempts) {
+  for (const Attempt& attempt : state.get_attempts()) {
     if (attempt.source_host != hop.source.host || attempt.destination_host != hop.destination.host) continue;
     if (attempt.status / 100 == 2) return nullptr;
     if (attempt.status >= 300) {
@@ -32,27 +33,27 @@ const Attempt* find_unanswered_attempt(const Leg& leg, const SipEvent& event) {
   const auto has_response = [&](const Attempt& other) {
     return other.transaction == unanswered->transaction && other.status >= 200;
   };
-  if (unanswered && std::ranges::any_of(leg.attempts, has_response)) return nullptr;
+  if (unanswered && std::ranges::any_of(state.get_attempts(), has_response)) return nullptr;
   // The ACK of one fork's rejection says nothing about another.
   const bool is_rejected =
       unanswered && event.message.method == kAck &&
-      std::ranges::count(leg.attempts, event.tag_hash, &Attempt::rejection_tag_hash) != 0;
+      std::ranges::count(state.get_attempts(), event.tag_hash, &Attempt::rejection_tag_hash) != 0;
   return unanswered && !is_rejected && rejected_number <= unanswered->sequence_number ? unanswered : nullptr;
 }
 
-bool has_request(const Leg& leg, uint64_t transaction) {
+bool has_request(const DialogState& state, uint64_t transaction) {
   const auto is_request = [&](const Attempt& attempt) {
     return attempt.transaction == transaction && attempt.has_request;
   };
-  return std::ranges::any_of(leg.attempts, is_request) ||
-         std::ranges::count(leg.requests, static_cast<uint32_t>(transaction), &DialogRequest::transaction) !=
-             0;
+  return std::ranges::any_of(state.get_attempts(), is_request) ||
+         std::ranges::count(state.get_requests(), static_cast<uint32_t>(transaction),
+                            &DialogRequest::transaction) != 0;
 }
 
 // True if the re-INVITE that the ACK `event` acknowledges is pending on its hop.
-bool lacks_reinvite_response(const Leg& leg, const SipEvent& event) {
-  const Hop hop = event.get_forward_hop();
-  return std::ranges::any_of(leg.negotiations, [&](const Negotiation& negotiation) {
+bool lacks_reinvite_response(const DialogState& state, const DialogEvent& event) {
+  const DialogEvent::Hop& hop = event.hop;
+  return std::ranges::any_of(state.get_negotiations(), [&](const Negotiation& negotiation) {
     return !negotiation.is_control && negotiation.is_confirmed && negotiation.tag_hash == event.tag_hash &&
            negotiation.parties[0].signaling == hop.source.endpoint &&
            negotiation.parties[1].signaling == hop.destination.endpoint &&
@@ -60,61 +61,57 @@ bool lacks_reinvite_response(const Leg& leg, const SipEvent& event) {
   });
 }
 
-// Returns the key of a message that `event` implies and `leg` lacks.
-std::optional<uint32_t> find_missing_key(const TrackerState& state, const Leg& leg, const SipEvent& event) {
+// Returns the key of a message that `event` implies and `state` lacks.
+std::optional<uint32_t> find_missing_key(const DialogState& state, const DialogEvent& event) {
   const SipMessage& message = event.message;
   const bool follows_offer =
       message.method == kInvite || (message.method == kUpdate && !event.description.media.empty());
   if (follows_offer && !message.is_request()) {
-    const uint64_t transaction = get_transaction(state, message);
-    return message.status >= 300 || has_request(leg, transaction) ? std::nullopt
-                                                                  : std::optional<uint32_t>(transaction);
+    const uint64_t transaction = event.transaction;
+    return message.status >= 300 || has_request(state, transaction) ? std::nullopt
+                                                                    : std::optional<uint32_t>(transaction);
   }
   if (event.tag_hash == 0 || (message.method != kAck && message.method != kBye)) return std::nullopt;
-  const Attempt* attempt = find_unanswered_attempt(leg, event);
+  const Attempt* attempt = find_unanswered_attempt(state, event);
   if (attempt && (message.method == kBye || message.sequence_number >= attempt->sequence_number))
     return make_response_key(event, DialogRole::kCaller, attempt->sequence_number);
-  const Hop hop = event.get_forward_hop();
+  const DialogEvent::Hop& hop = event.hop;
   const bool lacks_incoming_invite =
-      hop.destination.node == kThisNode && hop.source.node != kThisNode &&
-      std::ranges::count(leg.attempts, kThisNode, &Attempt::destination_host) == 0;
+      hop.destination.host == kLocalHost && hop.source.host != kLocalHost &&
+      std::ranges::count(state.get_attempts(), kLocalHost, &Attempt::destination_host) == 0;
   if (message.method == kAck && lacks_incoming_invite && event.requester == DialogRole::kCaller)
     return make_response_key(event, event.requester, message.sequence_number);
-  if (message.method == kAck && lacks_reinvite_response(leg, event))
+  if (message.method == kAck && lacks_reinvite_response(state, event))
     return make_response_key(event, event.requester, message.sequence_number);
   return std::nullopt;
 }
 
 }  // namespace
 
-void detect_missing_messages(TrackerState& state, Leg& leg, const SipEvent& event) {
+void DialogState::update_missing_messages(const DialogEvent& event, DialogChange& change) {
   const SipMessage& message = event.message;
-  std::vector<uint32_t>& keys = leg.missing_message_keys;
+  std::vector<uint32_t>& keys = missing_message_keys_;
   // Two taps can reorder the messages of a transaction, and a caller can end an early dialog.
   if (!keys.empty() && (message.is_request() || (message.method == kInvite && message.status >= 200))) {
     const uint32_t key = message.is_request()
-                             ? get_transaction(state, message)
+                             ? event.transaction
                              : make_response_key(event, event.requester, message.sequence_number);
     if (message.method != kAck && message.method != kCancel && std::erase(keys, key) != 0)
-      state.mark_changed(leg);
+      change.changes_record = true;
   }
-  // These cases have gaps of their own.
-  if (leg.is_start_missed || event.hop.is_hep_copy || event.hop.has_floating_local_end() ||
-      leg.admission == Admission::kShed)
-    return;
-  const std::optional<uint32_t> key = find_missing_key(state, leg, event);
-  if (!key || get_loss_end(state, leg) > leg.start) return;
-  if (std::ranges::count(keys, *key) == 0 && keys.size() < kMaxMessageKeyCount) keys.push_back(*key);
-  state.open_gap(leg, OpenGap::Kind::kMissingMessage, leg.start - kForwardingWindow);
-  // The gap may have been withdrawn.
-  state.mark_changed(leg);
+  const std::optional<uint32_t> key =
+      event.expects_all_messages ? find_missing_key(*this, event) : std::nullopt;
+  if (!key) return;
+  if (std::ranges::count(keys, *key) == 0 && keys.size() < kMaxMissingMessageCount) keys.push_back(*key);
+  change.implies_missing_message = change.changes_record = true;
 }
 
-bool lacks_final_response(const Leg& leg, const SipEvent& event) {
-  const Attempt* attempt = leg.missing_message_keys.empty() ? nullptr : find_unanswered_attempt(leg, event);
+// True if a message on the hop of `event` has shown that the final response to its last attempt is missing.
+bool DialogState::lacks_final_response(const DialogEvent& event) const {
+  const Attempt* attempt = missing_message_keys_.empty() ? nullptr : find_unanswered_attempt(*this, event);
   return attempt &&
-         std::ranges::count(leg.missing_message_keys,
+         std::ranges::count(missing_message_keys_,
                             make_response_key(event, DialogRole::kCaller, attempt->sequence_number)) != 0;
 }
 
-}  // namespace callcap::signaling
+}  // namespace callcap::dialog

@@ -4,14 +4,11 @@
 
 #include <array>
 
+#include "dialog/dialog_role.h"
+#include "protocol/sdp.h"
 #include "protocol/sip.h"
-#include "signaling/tracker_output.h"
 
-namespace callcap::signaling {
-
-inline DialogRole get_opposite(DialogRole role) {
-  return role == DialogRole::kCaller ? DialogRole::kCallee : DialogRole::kCaller;
-}
+namespace callcap::dialog {
 
 // The offer/answer state (RFC 3264) of one dialog on one SIP hop, or of one side of a relay or gateway
 // session.
@@ -88,4 +85,4 @@ struct Negotiation {
   }
 };
 
-}  // namespace callcap::signaling
+}  // namespace callcap::dialog

@@ -1,10 +1,10 @@
-#include "signaling/negotiation.h"
+#include "dialog/negotiation.h"
 
 #include <utility>
 
-#include "base/hash.h"
+#include "protocol/key_hash.h"
 
-namespace callcap::signaling {
+namespace callcap::dialog {
 namespace {
 
 // A party that holds a call with the address 0.0.0.0 (RFC 2543) keeps its socket and may send music from it.
@@ -272,4 +272,4 @@ bool Negotiation::has_two_way_media(std::string_view type) const {
   return false;
 }
 
-}  // namespace callcap::signaling
+}  // namespace callcap::dialog

@@ -1,0 +1,1 @@
+callcap_add_module(dialog DEPENDS callcap_sip_input)
