@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "call_model/instance.h"
+#include "manifest/legacy_reuse.h"
 #include "manifest/timeouts.h"
 #include "records/conversions.h"
 
@@ -11,47 +12,6 @@ namespace {
 
 // Timer F of RFC 3261.
 constexpr Duration kMaxRequestDelay = 32 * kSecond;
-
-using RecordSpan = std::span<const pb::Record* const>;
-
-std::vector<const pb::Record*> find_latest_states(RecordSpan records) {
-  const auto get_recency = [](const pb::Record* record) {
-    return std::tuple(record->time(), record->leg_state().end(), record->leg_state().answered_at());
-  };
-  std::map<std::pair<Timestamp, std::string_view>, const pb::Record*> latest;
-  for (const pb::Record* record : records) {
-    if (!record->has_leg_state()) continue;
-    const pb::Record*& entry = latest[{record->leg_state().start(), record->node()}];
-    if (!entry || get_recency(record) >= get_recency(entry)) entry = record;
-  }
-  std::vector<const pb::Record*> states;
-  for (const auto& [key, record] : latest) states.push_back(record);
-  return states;
-}
-
-// The first SIP message of a leg on one node.
-struct LegStart {
-  Timestamp time = 0;
-  std::string_view node;
-  const pb::Record* record = nullptr;  // The node's latest LegRecord, or a ShedRecord.
-  bool is_reversed = false;            // The record is of the leg with the other party's tag.
-};
-
-// In order of time. A LegRecord precedes a ShedRecord with the same start.
-std::vector<LegStart> list_leg_starts(RecordSpan records, const ReversedStarts& reversed_starts) {
-  std::vector<LegStart> starts;
-  for (const pb::Record* record : find_latest_states(records))
-    starts.push_back({record->leg_state().start(), record->node(), record});
-  for (const pb::Record* record : records) {
-    if (record->shed().invite_time() != 0)
-      starts.push_back({record->shed().invite_time(), record->shed().invite_node(), record});
-  }
-  for (auto [entry, last] = reversed_starts.equal_range(from_proto(records.front()->leg())); entry != last;
-       ++entry)
-    starts.push_back({entry->second->leg_state().start(), entry->second->node(), entry->second, true});
-  std::ranges::stable_sort(starts, {}, &LegStart::time);
-  return starts;
-}
 
 // Decides whether the first of `later_starts` belongs to another call than the shed one with `refusals`.
 // The end of a shed call is not published, but each node starts a call only once.
@@ -79,130 +39,6 @@ bool is_in_shed_overlap(const CallLeg& leg, const LegStart& next, RecordSpan rec
     return refusal.invite_time() >= next.time && refusal.invite_time() > record->time() &&
            refusal.invite_node() == session.node() && record->time() == session.leg_state().start();
   });
-}
-
-// True if a state of `leg` that starts before `time` has its answer or end after it. Scopes cannot separate
-// calls that overlap.
-bool has_message_after(const CallLeg& leg, Timestamp time) {
-  return std::ranges::any_of(leg.states, [&](const pb::Record* record) {
-    const pb::LegRecord& state = record->leg_state();
-    return state.start() < time && std::max(state.answered_at(), state.end()) > time;
-  });
-}
-
-// The rules from here to decide_for_earlier_release are those of the records without LegRecord.is_instance.
-// They must not change, so that stored calls keep their packets.
-
-// True if the INVITE of `next` is of a later call than `leg`, although a node has missed the outcome of
-// `leg`.
-bool follows_known_call(const CallLeg& leg, const LegStart& next) {
-  const auto& keys = next.record->leg_state().transaction_keys();
-  const DialogHistory history = leg.find_history(next.time);
-  if (keys.empty() || history.has_branch(keys[0]) || has_message_after(leg, next.time)) return false;
-  const Timestamp time = next.time - next.record->leg_state().start_delay_milliseconds() * kMillisecond;
-  const bool is_repeated_start = std::ranges::count(leg.states, next.node, &pb::Record::node) != 0;
-  if (history.has_reused_sequence(keys[0]))
-    return is_repeated_start || time > history.last_time + kForkWindow;
-  if (history.answer_time == 0) return false;
-  return history.end != 0 ? time > history.end
-                          : is_repeated_start && time > history.answer_time + kForkWindow;
-}
-
-// True if the sender of the INVITE `next` made it as a further attempt of `leg`, which it had answered
-// before.
-bool is_later_attempt(const CallLeg& leg, const LegStart& next) {
-  const auto& attempts = next.record->leg_state().attempts();
-  return !attempts.empty() && std::ranges::any_of(leg.states, [&](const pb::Record* record) {
-    const pb::LegRecord& state = record->leg_state();
-    const auto is_same_attempt = [&](const pb::Attempt& attempt) {
-      return attempt.source() == attempts[0].source() && attempt.destination() == attempts[0].destination() &&
-             attempt.start() > state.answered_at() && std::abs(attempt.start() - next.time) < kScopeMargin;
-    };
-    return record->node() != next.node && state.is_transit() && state.answered_at() != 0 &&
-           state.end() == 0 && std::ranges::any_of(state.attempts(), is_same_attempt);
-  });
-}
-
-// Decides whether `next`, which starts after all states of `leg`, belongs to another call with the same
-// LegId.
-bool is_reuse(const CallLeg& leg, const LegStart& next) {
-  const RecordSpan states = leg.states;
-  const auto has_same_start = [&](const pb::Record* record) {
-    return record->node() == next.node && record->leg_state().start() == next.time;
-  };
-  if (states.empty() || std::ranges::any_of(states, has_same_start) || is_later_attempt(leg, next))
-    return false;
-  const auto has_only_dialog = [](const pb::Record* record) {
-    return record->leg_state().first_tag_hash() != 0 && record->leg_state().attempts().empty();
-  };
-  const auto is_on_same_node = [&](const pb::Record* record) { return record->node() == next.node; };
-  if (std::ranges::all_of(states, has_only_dialog) && std::ranges::any_of(states, is_on_same_node))
-    return true;
-  if (follows_known_call(leg, next)) return true;
-  const pb::LegRecord& invite = next.record->leg_state();
-  const bool may_be_unknown_retry = invite.follows_state_loss() && !invite.transaction_keys().empty() &&
-                                    !leg.find_history().has_branch(invite.transaction_keys(0));
-  bool is_open = false;
-  bool is_final = false;
-  Timestamp last_end = 0;
-  for (const pb::Record* record : states) {
-    const pb::LegRecord& state = record->leg_state();
-    if (state.end() > next.time) return false;
-    const bool is_same_node = is_on_same_node(record);
-    if (state.answered_at() != 0 && (state.end() != 0 || is_same_node)) return true;
-    if (state.end() != 0) {
-      is_final |= is_same_node && !may_be_unknown_retry;
-      last_end = std::max(last_end, state.end());
-    } else {
-      const Duration timeout = state.answered_at() != 0 ? kInactivityTimeout : kRingingTimeout;
-      is_open |= next.time < record->time() + timeout;
-    }
-  }
-  return !is_open && (is_final || next.time > last_end + kTailDuration);
-}
-
-// True if the node of the INVITE `next` has joined an established dialog before, at a request of its callee.
-bool follows_reversed_dialog(RecordSpan reversed_states, const LegStart& next) {
-  const Timestamp time = next.time - next.record->leg_state().start_delay_milliseconds() * kMillisecond;
-  return std::ranges::any_of(reversed_states, [&](const pb::Record* record) {
-    const pb::LegRecord& state = record->leg_state();
-    return record->node() == next.node && find_dialog_start(state) != 0 &&
-           std::max(state.start(), state.end()) < time;
-  });
-}
-
-// True if the first of `starts` is an INVITE that a later node takes for another call than `leg`.
-bool precedes_reuse(const CallLeg& leg, std::span<const LegStart> starts) {
-  const LegStart& first = starts.front();
-  const auto& keys = first.record->leg_state().transaction_keys();
-  if (keys.empty() || leg.states.empty() || has_message_after(leg, first.time) ||
-      leg.find_history().has_branch(keys[0]))
-    return false;
-  for (const LegStart& start : starts.subspan(1)) {
-    if (start.time > first.time + kTailDuration) break;
-    const pb::LegRecord& state = start.record->leg_state();
-    if (!state.is_start_missed() && !state.transaction_keys().empty() &&
-        have_same_branch(state.transaction_keys(0), keys[0]) && is_reuse(leg, start))
-      return true;
-  }
-  return false;
-}
-
-// True if the LegRecord `record`, whose start was missed, is of a later call than `leg`.
-bool follows_missed_invite(const CallLeg& leg, const pb::Record& record) {
-  const pb::LegRecord& state = record.leg_state();
-  return !has_message_after(leg, state.start()) &&
-         is_other_call(leg.find_history(state.start()), state, record.node());
-}
-
-Reuse decide_for_earlier_release(const CallLeg& leg, RecordSpan reversed_states,
-                                 std::span<const LegStart> starts) {
-  const LegStart& next = starts.front();
-  const bool is_other = next.record->leg_state().is_start_missed()
-                            ? follows_missed_invite(leg, *next.record)
-                            : is_reuse(leg, next) || precedes_reuse(leg, starts) ||
-                                  follows_reversed_dialog(reversed_states, next);
-  return is_other ? Reuse::kOtherCall : Reuse::kSameCall;
 }
 
 // A node also publishes a LegRecord for a relay session whose SIP no node can see.
