@@ -242,6 +242,11 @@ groups:
         for: 30m
         labels: {severity: warning, kind: awaiting_repair}
         annotations: {summary: "{{ $labels.instance }} has data that awaits repair."}
+      - alert: CallcapUnlinkedLegs
+        expr: callcap_alert{kind="unlinked_legs"} == 1
+        for: 1m
+        labels: {severity: warning, kind: unlinked_legs}
+        annotations: {summary: "The B2BUA on {{ $labels.instance }} sends legs that cannot be linked to their calls."}
       - alert: CallcapObjectStoreDelayed
         expr: callcap_alert{kind="object_store_delayed"} == 1
         for: 15m

@@ -31,6 +31,7 @@ constexpr AlertKind kAlertKinds[] = {
     {"tls_undecrypted", kWarning},
     {"tls_key_log_unreadable", kProblem},
     {"unbound_rtp", kWarning},
+    {"unlinked_legs", kWarning},
     {"packets_dropped", kWarning},
     {"packets_unaccounted", kProblem},
     {"table_full", kProblem},

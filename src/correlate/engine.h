@@ -70,6 +70,7 @@ struct EngineStatistics {
   uint64_t unaccounted_packet_count = 0;  // See PacketLedger. Any is a defect.
   uint64_t admitted_call_count = 0;
   uint64_t shed_call_count = 0;
+  uint64_t unlinked_leg_count = 0;
   uint64_t active_call_count = 0;
   uint64_t leg_count = 0;  // Also of calls that are idle or have just ended.
   SipInputStatistics input;

@@ -531,6 +531,7 @@ EngineStatistics EngineCore::get_statistics() const {
   statistics.malformed_packet_count += calls.malformed_packet_count;
   statistics.admitted_call_count = calls.admitted_call_count;
   statistics.shed_call_count = calls.shed_call_count;
+  statistics.unlinked_leg_count = calls.unlinked_leg_count;
   statistics.active_call_count = calls.active_call_count;
   statistics.unbound_stream_count = addresses_.get_unbound_stream_count();
   statistics.input = calls.input;

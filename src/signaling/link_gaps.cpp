@@ -144,9 +144,9 @@ void add_possible_parent(TrackerState& state, Leg& leg, const Hop& hop) {
 }
 
 void warn_about_link_gap(TrackerState& state, Leg& leg) {
-  if (!std::exchange(leg.has_link_gap, false) || leg.ancestry.depth > 0 ||
-      !state.link_history.admit_warning(state.now))
-    return;
+  if (!std::exchange(leg.has_link_gap, false) || leg.ancestry.depth > 0) return;
+  ++state.statistics.unlinked_leg_count;
+  if (!state.link_history.admit_warning(state.now)) return;
   spdlog::warn(
       "the leg {:?} on {} has no proven parent, so its call has a gap: have the B2BUA send X-CID, or name a "
       "unique header in --link-header",

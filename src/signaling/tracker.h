@@ -32,6 +32,7 @@ struct TrackerStatistics {
   uint64_t malformed_packet_count = 0;
   uint64_t admitted_call_count = 0;
   uint64_t shed_call_count = 0;
+  uint64_t unlinked_leg_count = 0;  // Legs that ended with a gap for lack of a proven parent.
   uint64_t active_call_count = 0;
   uint64_t leg_count = 0;
   uint64_t overflow_count = 0;  // Of the elements of TrackerOutput::losses.

@@ -109,6 +109,8 @@ Task<> CaptureLoop::run_capture() {
     recent_unaccounted_packets_.add_events(
         loop.get_monotonic_time(),
         result.statistics.unaccounted_packet_count - statistics_.unaccounted_packet_count);
+    recent_unlinked_legs_.add_events(loop.get_monotonic_time(),
+                                     result.statistics.unlinked_leg_count - statistics_.unlinked_leg_count);
     const SipInputStatistics& hep = result.statistics.input;
     recent_late_copies_.add_events(loop.get_monotonic_time(),
                                    hep.late_copy_count - statistics_.input.late_copy_count);
@@ -319,6 +321,13 @@ void CaptureLoop::report_status(pb::NodeStatus& status) const {
         fmt::format("{} packets were neither stored nor recorded as missing, so their slices are gaps",
                     count));
   }
+  if (const uint64_t count = recent_unlinked_legs_.get_count(context_.loop.get_monotonic_time())) {
+    raise_alert(
+        status, "unlinked_legs",
+        fmt::format(
+            "{} legs of a B2BUA on this node have no proven parent; have it send X-CID, or set --link-header",
+            count));
+  }
   if (const uint64_t count = recent_late_copies_.get_count(context_.loop.get_monotonic_time()))
     raise_alert(status, "hep_late", fmt::format("{} HEP copies were late or had a wrong timestamp", count));
   if (const uint64_t count = recent_unlisted_copies_.get_count(context_.loop.get_monotonic_time()))
@@ -369,6 +378,8 @@ void CaptureLoop::report_metrics(pb::NodeStatus& status) const {
   add("unaccounted_packets_total", "Packets that failed the conservation check.",
       statistics_.unaccounted_packet_count);
   add("admitted_calls_total", "Calls admitted for capture.", statistics_.admitted_call_count);
+  add("unlinked_legs_total", "Legs that have a gap because their parent is not proven.",
+      statistics_.unlinked_leg_count);
   add("shed_calls_total", "Calls marked as not captured.", statistics_.shed_call_count);
   add("active_calls", "Admitted calls in progress.", statistics_.active_call_count);
   add("active_streams", "Media streams in progress.", statistics_.active_stream_count);

@@ -103,6 +103,7 @@ class CaptureLoop {
   RecentEvents recent_drops_;
   RecentEvents recent_detachments_{30 * kSecond};
   RecentEvents recent_unaccounted_packets_;
+  RecentEvents recent_unlinked_legs_{kHour};
   RecentEvents recent_late_copies_;
   RecentEvents recent_unlisted_copies_;
 };

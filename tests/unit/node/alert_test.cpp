@@ -162,6 +162,33 @@ TEST_F(AlertTest, OnlySentRtpWithoutSignalingIsUnbound) {
   expect_no_alert_after(90 * kSecond);
 }
 
+TEST_F(AlertTest, B2buaWhoseLegsShareOnlyTheirNumbers) {
+  const Endpoint b2bua = make_endpoint("198.18.0.1", 5060);
+  const auto send_leg = [&](const char* call_id, const Endpoint& caller, const Endpoint& callee,
+                            Duration delay) {
+    for (const auto& [step, time] : {std::pair(SipStep::kInvite, delay),
+                                     {SipStep::kAnswer, kSecond - delay},
+                                     {SipStep::kAck, kSecond + delay},
+                                     {SipStep::kBye, 2 * kSecond + delay},
+                                     {SipStep::kByeResponse, 3 * kSecond - delay}}) {
+      const auto [source, destination] =
+          is_request(step) ? std::pair(caller, callee) : std::pair(callee, caller);
+      const std::string message =
+          make_sip_message(call_id, step, {source.address, static_cast<uint16_t>(10000 + delay / 1000)});
+      rings["gateway"].packets.emplace(
+          cluster->get_time() + kSecond + time,
+          ScheduledPacket{make_udp_frame(source, destination, as_bytes(message)),
+                          source == b2bua ? Direction::kEgress : Direction::kIngress});
+    }
+  };
+  send_leg("incoming", make_endpoint("198.18.9.1", 5060), b2bua, 0);
+  expect_no_alert_after(kMinute);
+  send_leg("received", make_endpoint("198.18.9.1", 5060), b2bua, 0);
+  send_leg("unrelated", b2bua, make_endpoint("198.18.9.2", 5060), 10 * kMillisecond);
+  wait_for_alerts({"unlinked_legs"});
+  expect_no_alert_after(61 * kMinute);
+}
+
 TEST_F(AlertTest, FullTableOfIpFragments) {
   const Endpoint local = make_endpoint("198.18.0.1", 5060);
   const Endpoint remote = make_endpoint("198.18.9.9", 5060);
