@@ -397,15 +397,6 @@ struct CopyEvidence {
   }
 };
 
-// See pb::LegRecord::DialogMessages.
-struct DialogMessages {
-  std::vector<uint32_t> sent_keys;
-  std::vector<uint32_t> received_keys;
-  bool is_complete = false;
-
-  void serialize(auto& archive) { archive(sent_keys, received_keys, is_complete); }
-};
-
 struct FirstMessage {
   Timestamp loss_end = 0;        // See LegRecord.signaling_loss_end.
   uint32_t caller_tag_hash = 0;  // As in pb::FirstMessage.
@@ -469,7 +460,6 @@ struct Leg : LegParties,
   uint32_t first_tag_hash = 0;     // As in LegRecord.
   Timestamp subscription_end = 0;  // See update_refer_subscription. 0 without a subscription.
   CopyEvidence copy_evidence;
-  DialogMessages dialog_messages;
   bool is_started_by_offer = false;    // `start` is the time of a relay offer without a callee tag.
   bool replaces_open_session = false;  // As in pb::ExpectationRecord.
   // Maintained by leg_history.h.
@@ -498,8 +488,7 @@ struct Leg : LegParties,
             last_media_time, last_sdp_time, sdp_message_hashes, has_srtp_keys, has_sip, is_entry,
             is_originated, is_transit, is_start_missed, is_setup_divided, sip_addresses, previous_calls,
             first_tag_hash, has_accepted_request, subscription_end, is_off_route, route_node, route_hop,
-            caller_node, copy_evidence, received_route_hash, has_missed_invite, dialog_messages,
-            first_message, callee_tag_hashes, transaction_keys, is_started_by_offer, replaces_open_session);
+            caller_node, copy_evidence, received_route_hash, has_missed_invite, first_message, callee_tag_hashes, transaction_keys, is_started_by_offer, replaces_open_session);
   }
 };
 

@@ -24,7 +24,6 @@ inline constexpr size_t kMaxAliasCount = 256;
 inline constexpr size_t kMaxOtherNumberCount = kMaxAttemptCount;
 inline constexpr size_t kMaxSdpMessageCount = 8;
 inline constexpr size_t kMaxMessageKeyCount = 256;
-inline constexpr size_t kMaxDialogMessageCount = 64;  // In each direction.
 inline constexpr size_t kMaxIdentifierCount = 32;     // Of callee tags, and of transaction keys.
 inline constexpr size_t kMaxPreviousCallCount = 16;
 // Beyond kMaxPreviousCallCount, a call is kept only while its retransmissions can arrive.

@@ -62,11 +62,6 @@ void write_state(const TrackerState& state, const Leg& leg, pb::LegRecord& recor
   record.set_is_transit(leg.is_transit);
   record.set_is_start_missed(leg.is_start_missed);
   publish_identifiers(state, leg, record);
-  if (const DialogMessages& messages = leg.dialog_messages; leg.get_end() != 0 && messages.is_complete) {
-    pb::LegRecord::DialogMessages& lists = *record.mutable_dialog_messages();
-    lists.mutable_sent_keys()->Add(messages.sent_keys.begin(), messages.sent_keys.end());
-    lists.mutable_received_keys()->Add(messages.received_keys.begin(), messages.received_keys.end());
-  }
   record.set_is_originated(leg.is_originated);
   record.set_is_from_relay(is_relay_node(leg));
   record.set_conversation_end(leg.get_conversation_end());

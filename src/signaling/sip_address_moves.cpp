@@ -2,7 +2,6 @@
 
 #include "records/gap_reason.h"
 #include "signaling/address_moves.h"
-#include "signaling/dialogs.h"
 #include "signaling/leg_records.h"
 
 namespace callcap::signaling {
@@ -147,29 +146,6 @@ void add_sip_address(TrackerState& state, Leg& leg, const HopEnd& end) {
 
 bool has_address_left(const TrackerState& state, const Leg& leg) {
   return state.now > leg.last_signaling_time + kAddressMoveMargin && has_address_moved(state, leg);
-}
-
-void record_dialog_message(const TrackerState& state, Leg& leg, const SipEvent& event) {
-  const SipMessage& message = event.message;
-  const Hop& hop = event.hop;
-  DialogMessages& messages = leg.dialog_messages;
-  if (!messages.is_complete) return;
-  // The other end of an encrypted or tapped hop need not have the same messages.
-  if ((hop.is_hep_copy || hop.is_tapped) && (hop.source.is_other_node() || hop.destination.is_other_node())) {
-    messages = {};
-    return;
-  }
-  const bool is_initial =
-      event.requester == DialogRole::kCaller &&
-      std::ranges::count(leg.get_attempts(), message.sequence_number, &Attempt::sequence_number) != 0;
-  if (message.to_tag.empty() || message.method == SipMethod::kBye || is_initial || leg.get_end() != 0) return;
-  // A NAT can hide from the sender that the destination is a node.
-  if (hop.source.node == kNoNode) return;
-  std::vector<uint32_t>& keys = hop.source.node == kThisNode ? messages.sent_keys : messages.received_keys;
-  const auto key =
-      static_cast<uint32_t>(state.make_key(get_transaction(state, message), message.status, message.method));
-  if (std::ranges::count(keys, key) == 0) keys.push_back(key);
-  if (keys.size() > kMaxDialogMessageCount) messages = {};
 }
 
 bool has_address_moved(const TrackerState& state, const Leg& leg) {

@@ -7,8 +7,6 @@ namespace callcap::signaling {
 // Notes that `end` is a SIP hop of `leg`, or the controller of its relay session.
 void add_sip_address(TrackerState& state, Leg& leg, const HopEnd& end);
 
-// Updates Leg::dialog_messages, from which the index finds a message that a short move diverted.
-void record_dialog_message(const TrackerState& state, Leg& leg, const SipEvent& event);
 
 // True if this node's SIP address has moved since the start of `leg`.
 bool has_address_moved(const TrackerState& state, const Leg& leg);

@@ -80,7 +80,6 @@ void start_sip(TrackerState& state, Leg& leg, const SipEvent& event) {
   leg.set_dialogs({});
   set_first_message(state, leg, event);
   leg.is_refusable &= !leg.is_start_missed;
-  leg.dialog_messages = {.is_complete = !leg.is_start_missed};
   if (!message.to_tag.empty() && is_from_caller) {
     const LegId reversed_id = state.make_id(message.call_id, message.to_tag);
     send_reversed_leg(state, leg, event.hop, reversed_id);
@@ -410,7 +409,6 @@ void apply_message(TrackerState& state, const DialogMatch& match, const SipMessa
   expect_indirect_hops(state, leg, event);
   update_route(state, leg, event);
   detect_missed_invite(state, leg, event);
-  record_dialog_message(state, leg, event);
   if (leg.admission != Admission::kShed) {
     detect_encrypted_hops(state, leg, event);
     check_own_media(state, leg, event);

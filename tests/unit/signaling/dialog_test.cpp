@@ -99,27 +99,6 @@ TEST_F(DialogTest, EveryExpectedBindingHasReceipt) {
   EXPECT_THAT(expected, ElementsAre(testing::Pair("gateway", 0)));
 }
 
-TEST_F(DialogTest, RecordsShowAMessageThatItsSenderLacks) {
-  offer_call();
-  answer_call();
-  ++outgoing.sequence_number;
-  send_request(outgoing, "INFO");
-  send_request(outgoing, "INFO");
-  send_response(outgoing, 200, "", "INFO");
-  ++outgoing.sequence_number;
-  nodes["proxy"].is_capturing = false;
-  send_request(outgoing, "INFO");
-  nodes["proxy"].is_capturing = true;
-  ++outgoing.sequence_number;
-  send_request(outgoing, "BYE");
-  const auto proxy = get_leg_state("proxy", outgoing).dialog_messages();
-  const auto gateway = get_leg_state("gateway", outgoing).dialog_messages();
-  ASSERT_EQ(proxy.sent_keys_size(), 1);
-  EXPECT_THAT(gateway.received_keys(), ElementsAre(proxy.sent_keys(0), testing::_));
-  ASSERT_EQ(gateway.sent_keys_size(), 1);
-  EXPECT_THAT(proxy.received_keys(), ElementsAre(gateway.sent_keys(0)));
-}
-
 TEST_F(DialogTest, GatewayThatMissedSetupLearnsBindingFromProxy) {
   nodes["gateway"].is_capturing = false;
   offer_call();
