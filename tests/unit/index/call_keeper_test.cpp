@@ -42,8 +42,9 @@ class CallKeeperTest : public IndexFixture {
   }
 
   void publish_late_fragment() {
-    get_publisher("relay").publish_record(
-        leg.make_fragment("relay", first_revision.end() + kSliceDuration, 7));
+    pb::Record record = leg.make_fragment("relay", first_revision.end() + kSliceDuration, 7);
+    record.mutable_fragment()->mutable_location()->set_stripe_offset(4096);
+    get_publisher("relay").publish_record(record);
   }
 
   void expect_kept_after_retention(uint64_t late_packet_count) {
