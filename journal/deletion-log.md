@@ -1,4 +1,4 @@
-# Every node keeps the deletion log
+# Other nodes keep a deletion log
 
 **Problem.** Only the index remembered deletions, keeps and token revocations. In the simulator, three replicas on earlier disks served a deleted call again, and a restore forgot later keeps.
 Copies on other nodes had been rejected, because a store node could then delete any call.
@@ -27,3 +27,21 @@ readable row, so they are now removed once the replica has caught up. That also 
 **Tests.** `DeletionLogTest`, `ForgottenKeepTest` and `RecoveryTest.NoFileHasTheRowsOfACallThatIsDeletedAfterASalvageWithLosses`.
 
 **Cost.** Up to 32 MiB of memory on each node, and one more round trip and sync for a deletion. Replicas that restart together count up to 1 s later if a node is down. None of this was timed.
+
+## What the first version left open
+
+**One surviving node.** The rejected signature came back in a weaker role: it only names the second node that vouches for an entry. No role is checked and the certificate
+may have expired, so an entry outlives its signer, and deleting a call still takes two nodes' keys. The replicas sign, not the writer, because the writer can be the survivor.
+That costs a deletion one more round trip. A MAC with a secret on each index disk was simpler, but is lost with that disk.
+
+**The limit.** 32 MiB of memory held about 40,000 calls, and an erasure by subscriber can delete 10,000 at once. Expiring tombstones with the retention was rejected: the call may have
+been kept, or the retention raised. The log is now read from its files, with only a hash per entry in memory, and holds 1 GiB. Two logs almost never have equal digests during a
+large erasure, so a restarted node would have read each other log in full. Digests per day limit that to the current day. Only the [observers](fixed-witnesses.md) and index nodes have the log.
+
+**A restore after the retention of a later keep.** The log has the copies' locations, with their keys encrypted by the original keys. I first let the logged copy take precedence,
+but it does not exist if the store nodes were rolled back too, so it is used only if the original is gone or has less content. The test for old disks showed a second loss: a replica
+that waited for its peers expired the call's rows before it had the keep record. It now expires nothing until it has caught up, for up to an hour.
+
+**The horizon of a new index.** Empty index nodes with a shorter retention saved their horizon as soon as they had any call, and returning replicas adopted it. Carrying the
+longest cached retention in the registrations was rejected, because the operator could never lower it again. A replica now saves a horizon only once one of its calls has expired. The earlier
+nodes must therefore stay unregistered for the whole shorter retention.

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "index/deletion_witness.h"
+#include "index/logged_copies.h"
 #include "index/loss_answers.h"
 #include "index/rpc_methods.h"
 #include "index/search_terms.h"
@@ -56,6 +58,14 @@ Task<Status> copy_blocks(EventLoop& loop, std::vector<pb::Record>& fragments, Bl
   co_return failure.ok() ? absence : failure;
 }
 
+Task<Status> write_kept_fragments(QuorumClient& quorum, LegId root, std::vector<pb::Record> originals,
+                                  std::vector<pb::Record> copies) {
+  const pb::KeptBlockList blocks = list_block_copies(originals, copies);
+  CO_RETURN_IF_ERROR(co_await quorum.write_records(std::move(copies)));
+  if (blocks.blocks().empty()) co_return absl::OkStatus();
+  co_return co_await quorum.log_kept_blocks(root, blocks.SerializeAsString());
+}
+
 Task<Status> write_keep_records(QuorumClient& quorum, const pb::Manifest& manifest) {
   std::vector<pb::Row> markers;
   std::vector<pb::Record> records;
@@ -94,13 +104,28 @@ Task<Status> CallKeeper::keep_late_records(LegId leg) {
     status.Update(call.status);
     if (!call.awaits_keep()) continue;
     if (call.has_unkept_leg) CO_RETURN_IF_ERROR(co_await write_keep_records(quorum_, call.manifest));
-    const Status copy_status = co_await copy_blocks(context_.loop, call.unkept_fragments,
-                                                    std::bind_front(&CallKeeper::request_copy, this));
+    if (call.unkept_fragments.empty()) continue;
+    pb::ReadDeletionLogRequest request;
+    for (const LegScope& call_leg : call.legs) request.add_kept_block_keys(make_leg_key(call_leg.id));
+    CO_ASSIGN_OR_RETURN(const pb::DeletionLogPage page, co_await read_deletion_log(context_, context_.name, request));
+    const LoggedCopies logged_copies(page);
+    std::vector<pb::Record> copies = call.unkept_fragments;
+    const Status copy_status = co_await copy_blocks(
+        context_.loop, copies, std::bind_front(&CallKeeper::copy_or_recover_block, this, std::cref(logged_copies)));
     // A block that has expired stays a gap.
     if (!absl::IsNotFound(copy_status)) status.Update(copy_status);
-    status.Update(co_await quorum_.write_records(std::move(call.unkept_fragments)));
+    status.Update(co_await write_kept_fragments(quorum_, call.legs.front().id, std::move(call.unkept_fragments), std::move(copies)));
   }
   co_return status;
+}
+
+// The original comes first, because the store nodes can have been rolled back with the index.
+Task<StatusOr<pb::BlockLocation>> CallKeeper::copy_or_recover_block(const LoggedCopies& logged_copies,
+                                                                    pb::BlockLocation location) {
+  const std::optional<pb::BlockLocation> logged = logged_copies.find_copy(location);
+  const StatusOr<pb::BlockLocation> copy = co_await request_copy(std::move(location));
+  if (logged && (copy.ok() ? logged->content() < copy->content() : absl::IsNotFound(copy.status()))) co_return *logged;
+  co_return copy;
 }
 
 // An index node has the keys of blocks, but may not read them.

@@ -1,17 +1,30 @@
 #include "index/deletion_log.h"
 
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+
 #include "base/hash.h"
+#include "index/entry_signature.h"
 #include "proto/access.pb.h"
 
 namespace callcap {
 namespace {
 
 constexpr const char* kDirectory = "deletions";
-constexpr size_t kEntryOverhead = 256;  // Of the containers.
-constexpr size_t kFileOverhead = 4096;
+constexpr uint64_t kFrameOverhead = 8;
+// While the disk refuses writes, the entries of this many files stay in memory.
+constexpr ptrdiff_t kMaxUnsavedFileCount = 8;
 
-size_t get_entry_size(const pb::DeletionLogEntry& entry) {
-  return entry.key().size() + entry.values().size() + kEntryOverhead;
+std::string get_file_path(Timestamp file_id) { return fmt::format("{}/{:020}", kDirectory, file_id); }
+
+// Returns `entry` if it is valid, and otherwise the entries of its values.
+std::vector<pb::DeletionLogEntry> normalize_entry(pb::DeletionLogEntry entry) {
+  std::vector<pb::DeletionLogEntry> entries = make_log_entries({entry.key(), entry.values()}, entry.logged_at());
+  const bool is_valid = entry.kept_blocks().empty()
+                            ? entries.size() == 1 && entries[0].values() == entry.values()
+                            : entry.values().empty() && is_valid_row_key(entry.key());
+  if (is_valid) entries.assign(1, std::move(entry));
+  return entries;
 }
 
 bool is_revocation(std::string_view value) {
@@ -47,103 +60,192 @@ std::vector<pb::DeletionLogEntry> make_log_entries(RowView row, Timestamp logged
 }
 
 uint64_t hash_log_entry(const pb::DeletionLogEntry& entry) {
-  return hash_text(entry.values(), hash_text(entry.key()));
+  return hash_text(entry.kept_blocks(), hash_text(entry.values(), hash_text(entry.key())));
 }
 
-Status DeletionLog::open_journal() {
-  return journal_.emplace(disk_, /*records_end=*/false, kDirectory).open_journal();
+Task<StatusOr<std::vector<pb::DeletionLogEntry>>> DeletionLog::read_entries(Timestamp file_id) {
+  return run_in_worker(loop_, WorkerPool::kDisk, [this, file_id]() -> StatusOr<std::vector<pb::DeletionLogEntry>> {
+    ASSIGN_OR_RETURN(const SharedBytes content, read_file(disk_, get_file_path(file_id)));
+    pb::DeletionLogBatch all;
+    read_frames(content.get_view(), [&](std::string_view batch, bool /*follows_damage*/) {
+      all.MergeFrom(parse_message<pb::DeletionLogBatch>(batch));
+    });
+    std::vector<pb::DeletionLogEntry> entries;
+    for (pb::DeletionLogEntry& entry : expand_certificates(all.entries()))
+      std::ranges::move(normalize_entry(std::move(entry)), std::back_inserter(entries));
+    return entries;
+  });
 }
 
 Task<Status> DeletionLog::load_entries() {
-  std::vector<pb::DeletionLogBatch> batches;
-  std::set<Timestamp> file_ids;
-  disk_size_ = 0;
-  const auto add_batch = [&](std::string_view batch, Timestamp file_id, bool /*follows_damage*/) {
-    batches.push_back(parse_message<pb::DeletionLogBatch>(batch));
-    disk_size_ += batch.size() + (file_ids.insert(file_id).second ? kFileOverhead : 0);
-  };
-  CO_RETURN_IF_ERROR(co_await run_in_worker(loop_, WorkerPool::kDisk, [&]() -> Status {
-    RETURN_IF_ERROR(open_journal());
-    return journal_->replay_files(kMaxTimestamp, journal_->get_active_file_id(), {}, add_batch).status();
-  }));
-  for (const pb::DeletionLogBatch& batch : batches) {
-    for (const pb::DeletionLogEntry& entry : batch.entries()) add_entry(entry);
+  CO_ASSIGN_OR_RETURN(const std::vector<std::string> names,
+                      co_await run_in_worker(loop_, WorkerPool::kDisk, [this]() -> StatusOr<std::vector<std::string>> {
+                        ASSIGN_OR_RETURN(std::vector<std::string> paths, disk_.list_files(kDirectory));
+                        if (paths.empty()) return paths;
+                        // A killed process can leave entries that are readable but not yet durable.
+                        ASSIGN_OR_RETURN(const auto file, disk_.open_file(fmt::format("{}/{}", kDirectory, paths.back()),
+                                                                          Disk::OpenMode::kExisting));
+                        RETURN_IF_ERROR(file->sync_data());
+                        return paths;
+                      }));
+  for (const std::string& name : names) {
+    Timestamp file_id = 0;
+    if (!absl::SimpleAtoi(name, &file_id) || (!files_.empty() && file_id <= files_.back().id)) continue;
+    CO_ASSIGN_OR_RETURN(const std::vector<pb::DeletionLogEntry> entries, co_await read_entries(file_id));
+    files_.push_back({.id = file_id, .start_number = end_number_, .end_number = end_number_});
+    for (const pb::DeletionLogEntry& entry : entries) register_entry(entry);
   }
-  saved_sequence_number_ = last_sequence_number_;
+  saved_end_number_ = end_number_;
   co_return absl::OkStatus();
 }
 
-void DeletionLog::add_entry(const pb::DeletionLogEntry& entry) {
-  for (pb::DeletionLogEntry& added : make_log_entries({entry.key(), entry.values()}, entry.logged_at())) {
-    const uint64_t hash = hash_log_entry(added);
-    if (!hashes_.insert(hash).second) continue;
-    digest_ ^= hash;
-    size_ += get_entry_size(added);
-    eviction_queue_.emplace(added.logged_at(), ++last_sequence_number_);
-    entries_.emplace(last_sequence_number_, std::move(added));
-  }
-  while (size_ > max_size_) evict_oldest_entry();
-}
-
-void DeletionLog::evict_oldest_entry() {
-  const auto node = entries_.extract(eviction_queue_.extract(eviction_queue_.begin()).value().second);
-  const uint64_t hash = hash_log_entry(node.mapped());
-  hashes_.erase(hash);
+void DeletionLog::toggle_digests(const pb::DeletionLogEntry& entry) {
+  const uint64_t hash = hash_log_entry(entry);
+  const int64_t day = entry.logged_at() / kDay;
   digest_ ^= hash;
-  size_ -= get_entry_size(node.mapped());
+  if ((day_digests_[day] ^= hash) == 0) day_digests_.erase(day);
 }
 
-Task<Status> DeletionLog::save_entries(Timestamp now) {
-  const uint64_t required_number = last_sequence_number_;
-  co_await write_finished_.wait_until([this] { return !is_writing_; });
-  if (required_number <= saved_sequence_number_) co_return absl::OkStatus();
+bool DeletionLog::register_entry(const pb::DeletionLogEntry& entry) {
+  if (!hashes_.insert(hash_log_entry(entry)).second) return false;
+  toggle_digests(entry);
+  if (!entry.kept_blocks().empty()) kept_block_numbers_.emplace(hash_text(entry.key()), end_number_);
+  LogFile& file = files_.back();
+  const uint64_t size = entry.ByteSizeLong() - entry.certificate().size() + kFrameOverhead;
+  file.end_number = ++end_number_;
+  file.size += size;
+  file.first_time = std::min(file.first_time, entry.logged_at());
+  file.days.insert(entry.logged_at() / kDay);
+  size_ += size;
+  return true;
+}
+
+std::deque<DeletionLog::LogFile>::iterator DeletionLog::find_file(uint64_t number) {
+  return std::ranges::upper_bound(files_, number, {}, &LogFile::end_number);
+}
+
+// Other nodes can still have the entries that this one has dropped.
+Timestamp DeletionLog::get_dropped_until() const {
+  const bool is_full = size_ + 2 * get_file_size_limit() > max_size_;
+  return is_full && files_.front().first_time != kMaxTimestamp ? files_.front().first_time : 0;
+}
+
+Task<Status> DeletionLog::append_entries(std::vector<pb::DeletionLogEntry> entries) {
+  const bool has_space = files_.end() - find_file(saved_end_number_) <= kMaxUnsavedFileCount;
+  if (!has_space) CO_RETURN_IF_ERROR(co_await save_entries());
+  for (pb::DeletionLogEntry& candidate : entries) {
+    for (pb::DeletionLogEntry& entry : normalize_entry(std::move(candidate))) {
+      if (contains_entry(entry) || entry.logged_at() < get_dropped_until()) continue;
+      if (files_.empty() || files_.back().entries.empty() || files_.back().size >= get_file_size_limit())
+        files_.push_back({.start_number = end_number_, .end_number = end_number_});
+      register_entry(entry);
+      files_.back().entries.push_back(std::move(entry));
+    }
+  }
+  co_return co_await save_entries();
+}
+
+Task<Status> DeletionLog::save_entries() {
+  const uint64_t required_number = end_number_;
+  co_await write_finished_.wait_until([&] { return !is_writing_ || saved_end_number_ >= required_number; });
+  if (saved_end_number_ >= required_number) co_return absl::OkStatus();
   is_writing_ = true;
-  const uint64_t last_number = last_sequence_number_;
-  const bool is_compaction = disk_size_ > max_size_;
-  // One entry in each batch, so that a damaged frame loses no other.
-  std::vector<std::string> batches;
-  size_t size = 0;
-  for (auto entry = entries_.upper_bound(is_compaction ? 0 : saved_sequence_number_); entry != entries_.end();
-       ++entry) {
-    pb::DeletionLogBatch batch;
-    *batch.add_entries() = entry->second;
-    size += batches.emplace_back(batch.SerializeAsString()).size();
+  Status status;
+  while (status.ok() && saved_end_number_ < required_number) {
+    LogFile& file = *find_file(saved_end_number_);
+    // One entry in each batch, so that a damaged frame loses no other.
+    std::vector<std::string> batches;
+    std::set<uint64_t> certificate_hashes = file.certificate_hashes;
+    for (const pb::DeletionLogEntry& entry : std::span(file.entries).subspan(saved_end_number_ - file.start_number)) {
+      pb::DeletionLogBatch batch;
+      omit_known_certificate(*batch.add_entries() = entry, certificate_hashes);
+      batches.push_back(batch.SerializeAsString());
+    }
+    const StatusOr<Timestamp> file_id = co_await run_in_worker(
+        loop_, WorkerPool::kDisk, [&, start_number = file.start_number]() -> StatusOr<Timestamp> {
+          // A reopened journal appends to a new file, and with a constant time it starts no further one.
+          if (journal_start_number_ != start_number)
+            RETURN_IF_ERROR(journal_.emplace(disk_, /*records_end=*/false, kDirectory).open_journal());
+          journal_start_number_ = start_number;
+          return journal_->append_batches(batches, /*now=*/1);
+        });
+    status = file_id.status();
+    if (!status.ok()) break;
+    file.id = *file_id;
+    file.certificate_hashes = std::move(certificate_hashes);
+    saved_end_number_ += batches.size();
   }
-  const Timestamp previous_file_id = journal_->get_active_file_id();
-  const Status status = co_await run_in_worker(loop_, WorkerPool::kDisk, [&]() -> Status {
-    // A reopened journal appends to a new file.
-    if (is_compaction) RETURN_IF_ERROR(open_journal());
-    ASSIGN_OR_RETURN(const Timestamp file_id, journal_->append_batches(batches, now));
-    return is_compaction ? journal_->remove_files_before(file_id) : absl::OkStatus();
-  });
-  if (status.ok()) {
-    const bool has_new_file = journal_->get_active_file_id() != previous_file_id;
-    disk_size_ = (is_compaction ? 0 : disk_size_) + size + (has_new_file ? kFileOverhead : 0);
-    saved_sequence_number_ = last_number;
+  for (LogFile& file : files_) {
+    if (&file == &files_.back() || file.end_number > saved_end_number_) break;
+    file.entries = std::vector<pb::DeletionLogEntry>();
+    file.certificate_hashes.clear();
   }
+  for (Status removal; removal.ok() && size_ > max_size_ && files_.front().entries.empty();)
+    removal = co_await remove_oldest_file();
   is_writing_ = false;
   write_finished_.notify_all();
   co_return status;
 }
 
-pb::DeletionLogPage DeletionLog::read_page(const pb::ReadDeletionLogRequest& request) const {
+Task<Status> DeletionLog::remove_oldest_file() {
+  const Timestamp file_id = files_.front().id;
+  CO_ASSIGN_OR_RETURN(const std::vector<pb::DeletionLogEntry> entries, co_await read_entries(file_id));
+  for (const pb::DeletionLogEntry& entry : entries) {
+    if (hashes_.erase(hash_log_entry(entry)) != 0) toggle_digests(entry);
+  }
+  absl::erase_if(kept_block_numbers_, [this](const auto& entry) { return entry.second < files_.front().end_number; });
+  size_ -= files_.front().size;
+  files_.pop_front();
+  co_return co_await run_in_worker(loop_, WorkerPool::kDisk, [&] { return disk_.remove_file(get_file_path(file_id)); });
+}
+
+Task<StatusOr<std::vector<pb::DeletionLogEntry>>> DeletionLog::read_entries_from(uint64_t number) {
+  const LogFile& file = *find_file(number);
+  if (file.entries.empty()) co_return co_await read_entries(file.id);
+  co_return std::vector(file.entries.begin() + (std::max(number, file.start_number) - file.start_number),
+                        file.entries.end());
+}
+
+Task<StatusOr<pb::DeletionLogPage>> DeletionLog::read_page(pb::ReadDeletionLogRequest request) {
   pb::DeletionLogPage page;
   page.set_digest(digest_);
-  if (request.is_digest_only()) return page;
-  page.mutable_cursor()->set_log_id(log_id_);
-  page.mutable_cursor()->set_sequence_number(last_sequence_number_);
-  if (request.known_digest() == digest_) return page;
-  const uint64_t known_number = request.cursor().log_id() == log_id_ ? request.cursor().sequence_number() : 0;
-  size_t size = 0;
-  for (auto entry = entries_.upper_bound(known_number); entry != entries_.end(); ++entry) {
-    if (size >= kPageSize) {
-      page.set_has_more(true);
-      page.mutable_cursor()->set_sequence_number(entry->first - 1);
-      break;
-    }
-    size += get_entry_size(*page.add_entries() = entry->second);
+  page.set_size(size_);
+  page.set_dropped_until(get_dropped_until());
+  if (request.is_digest_only()) {
+    page.mutable_day_digests()->insert(day_digests_.begin(), day_digests_.end());
+    co_return page;
   }
-  return page;
+  std::set<uint64_t> kept_block_files;  // Their start numbers.
+  for (const std::string& key : request.kept_block_keys()) {
+    for (auto entry = kept_block_numbers_.lower_bound({hash_text(key), 0});
+         entry != kept_block_numbers_.end() && entry->first == hash_text(key); ++entry)
+      kept_block_files.insert(find_file(entry->second)->start_number);
+  }
+  const bool selects_kept_blocks = !request.kept_block_keys().empty();
+  const auto is_known_day = [&](int64_t day) {
+    const auto known = request.known_day_digests().find(day);
+    return known != request.known_day_digests().end() && day_digests_.contains(day) && day_digests_.at(day) == known->second;
+  };
+  uint64_t number = request.cursor().log_id() == log_id_ ? request.cursor().sequence_number() : 0;
+  if (request.known_digest() == digest_) number = end_number_;
+  std::vector<pb::DeletionLogEntry> selected;
+  for (uint64_t size = 0; find_file(number) != files_.end() && size < kPageSize;) {
+    const LogFile& file = *find_file(number);
+    const uint64_t first_number = std::exchange(number, file.end_number);
+    if (selects_kept_blocks ? !kept_block_files.contains(file.start_number) : std::ranges::all_of(file.days, is_known_day))
+      continue;
+    if (!selects_kept_blocks) size += file.size;
+    CO_ASSIGN_OR_RETURN(std::vector<pb::DeletionLogEntry> entries, co_await read_entries_from(first_number));
+    for (pb::DeletionLogEntry& entry : entries) {
+      if (!selects_kept_blocks || (!entry.kept_blocks().empty() && std::ranges::count(request.kept_block_keys(), entry.key()) != 0))
+        selected.push_back(std::move(entry));
+    }
+  }
+  page.mutable_entries()->Swap(make_log_batch(std::move(selected)).mutable_entries());
+  page.mutable_cursor()->set_log_id(log_id_);
+  page.mutable_cursor()->set_sequence_number(number);
+  page.set_has_more(number < end_number_);
+  co_return page;
 }
 
 }  // namespace callcap

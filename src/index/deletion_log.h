@@ -1,7 +1,9 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <deque>
 #include <set>
 
 #include "index/journal.h"
@@ -10,7 +12,7 @@
 #include "runtime/synchronization.h"
 
 // The deletion log has the decisions that an earlier copy of the index must not undo: tombstones, keep
-// records and token revocations. Sniffers have a copy, so an entry has no number, Call-ID or block key.
+// records and token revocations. Sniffers have a copy, so an entry has no number, Call-ID or usable block key.
 namespace callcap {
 
 // Returns one entry for each such value of `row`, and ignores all others.
@@ -18,43 +20,66 @@ std::vector<pb::DeletionLogEntry> make_log_entries(RowView row, Timestamp logged
 // Identifies an entry, whenever it was logged.
 uint64_t hash_log_entry(const pb::DeletionLogEntry& entry);
 
-// One node's copy. Used on the event loop only.
+// One node's copy. Only the hashes of the entries and the newest file are in memory. Used on the event loop only.
 class DeletionLog {
  public:
-  // Of the memory. The files have at most three times as much.
-  static constexpr size_t kMaxSize = size_t{32} << 20;
-  static constexpr size_t kPageSize = size_t{1} << 20;
+  static constexpr uint64_t kMaxSize = uint64_t{1} << 30;
+  static constexpr uint64_t kPageSize = uint64_t{1} << 20;
 
-  // Above `max_size`, the entries with the earliest `logged_at` are evicted.
-  DeletionLog(EventLoop& loop, Disk& disk, size_t max_size = kMaxSize)
+  // Above `max_size`, the oldest file is removed.
+  DeletionLog(EventLoop& loop, Disk& disk, uint64_t max_size = kMaxSize)
       : loop_(loop), disk_(disk), max_size_(max_size), write_finished_(loop) {}
 
   // Call it first, until it succeeds.
   Task<Status> load_entries();
-  // Ignores a duplicate, and any value for which make_log_entries returns nothing.
-  void add_entry(const pb::DeletionLogEntry& entry);
-  // Makes all added entries durable. Concurrent calls share a write.
-  Task<Status> save_entries(Timestamp now);
-  pb::DeletionLogPage read_page(const pb::ReadDeletionLogRequest& request) const;
+  // Returns once `entries` are durable. Ignores a duplicate, and any value for which make_log_entries returns
+  // nothing. Concurrent calls share a write. After a failure the entries can still be read.
+  Task<Status> append_entries(std::vector<pb::DeletionLogEntry> entries);
+  Task<StatusOr<pb::DeletionLogPage>> read_page(pb::ReadDeletionLogRequest request);
+  bool contains_entry(const pb::DeletionLogEntry& entry) const { return hashes_.contains(hash_log_entry(entry)); }
   uint64_t get_digest() const { return digest_; }
+  const std::map<int64_t, uint64_t>& get_day_digests() const { return day_digests_; }
 
  private:
-  Status open_journal();
-  void evict_oldest_entry();
+  struct LogFile {
+    Timestamp id = 0;           // 0 until it is written.
+    uint64_t start_number = 0;  // Its entries have the sequence numbers from this one to before `end_number`.
+    uint64_t end_number = 0;
+    uint64_t size = 0;
+    Timestamp first_time = kMaxTimestamp;  // The least `logged_at`.
+    std::set<int64_t> days;
+    // These two are empty once the file is complete and durable. Each entry has its certificate.
+    std::vector<pb::DeletionLogEntry> entries;
+    std::set<uint64_t> certificate_hashes;
+  };
+
+  Task<StatusOr<std::vector<pb::DeletionLogEntry>>> read_entries(Timestamp file_id);
+  // Returns the entries of the file that has `number`, without most of the earlier ones.
+  Task<StatusOr<std::vector<pb::DeletionLogEntry>>> read_entries_from(uint64_t number);
+  std::deque<LogFile>::iterator find_file(uint64_t number);
+  // Adds `entry` to the last file. Returns false for a duplicate.
+  bool register_entry(const pb::DeletionLogEntry& entry);
+  void toggle_digests(const pb::DeletionLogEntry& entry);
+  Task<Status> save_entries();
+  Task<Status> remove_oldest_file();
+  Timestamp get_dropped_until() const;
+  uint64_t get_file_size_limit() const { return std::min(kPageSize, max_size_ / 8); }
 
   EventLoop& loop_;
   Disk& disk_;
-  const size_t max_size_;
+  const uint64_t max_size_;
   const uint64_t log_id_ = loop_.generate_random();
-  std::map<uint64_t, pb::DeletionLogEntry> entries_;         // By sequence number.
-  std::set<std::pair<Timestamp, uint64_t>> eviction_queue_;  // With the sequence number.
+  std::deque<LogFile> files_;
   absl::flat_hash_set<uint64_t> hashes_;
+  // For each entry with kept blocks, the hash of its key and its sequence number.
+  absl::btree_set<std::pair<uint64_t, uint64_t>> kept_block_numbers_;
   uint64_t digest_ = 0;
-  size_t size_ = 0;
-  uint64_t last_sequence_number_ = 0;
-  uint64_t saved_sequence_number_ = 0;
+  std::map<int64_t, uint64_t> day_digests_;
+  uint64_t size_ = 0;
+  uint64_t end_number_ = 0;
+  uint64_t saved_end_number_ = 0;
   std::optional<Journal> journal_;
-  size_t disk_size_ = 0;
+  std::optional<uint64_t> journal_start_number_;  // Of the file to which `journal_` appends.
   bool is_writing_ = false;
   Condition write_finished_;
 };

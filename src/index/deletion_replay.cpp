@@ -1,5 +1,7 @@
 #include "index/deletion_replay.h"
 
+#include <fmt/format.h>
+
 #include "base/hash.h"
 #include "index/deletion_log.h"
 #include "index/deletion_witness.h"
@@ -12,6 +14,8 @@ namespace {
 constexpr size_t kRequiredWitnessCount = 2;
 constexpr Duration kRetryDelay = 2 * kSecond;
 constexpr Duration kOwnLogRetryDelay = 20 * kMillisecond;
+// A page can have 10,000 signatures to verify.
+constexpr Duration kAppendTimeout = 30 * kSecond;
 constexpr size_t kMaxPageCount = 2 * DeletionLog::kMaxSize / DeletionLog::kPageSize;
 constexpr size_t kMaxCandidateCount = size_t{1} << 20;
 
@@ -20,7 +24,7 @@ StatusOr<pb::RowBatch> find_missing_entries(const RowStore& rows, const pb::Dele
                                             ShardMask shards) {
   pb::ReadRowsResponse candidates;
   for (const pb::DeletionLogEntry& entry : page.entries()) {
-    if (!(get_row_shards(entry.key()) & shards)) continue;
+    if (entry.values().empty() || !(get_row_shards(entry.key()) & shards)) continue;
     ASSIGN_OR_RETURN(const pb::Row local, rows.read_row(entry.key()));
     // A stored keep record differs from its entry.
     const std::vector<pb::DeletionLogEntry> stored = make_log_entries({local.key(), local.values()}, 0);
@@ -28,6 +32,13 @@ StatusOr<pb::RowBatch> find_missing_entries(const RowStore& rows, const pb::Dele
       *candidates.add_rows() = make_row(entry.key(), entry.values());
   }
   return rows.find_missing_values(candidates);
+}
+
+Task<Status> append_to_own_log(NodeContext& context, std::vector<pb::DeletionLogEntry> entries, std::string supplier) {
+  if (entries.empty()) co_return absl::OkStatus();
+  pb::DeletionLogBatch batch = make_log_batch(std::move(entries));
+  batch.set_supplier(std::move(supplier));
+  co_return (co_await context.peers.call_rpc(context.name, kAppendDeletionLog, batch, kAppendTimeout)).status();
 }
 
 }  // namespace
@@ -63,7 +74,7 @@ Task<Status> DeletionReplay::query_witnesses() {
     if (!pages[index].ok()) continue;
     const pb::NodeInfo& node = witnesses[index];
     if (size_t& count = witness_counts_[pages[index]->digest()]; count < kRequiredWitnessCount) {
-      if (!(co_await read_witness(node.name(), node.is_index())).ok()) continue;
+      if (!(co_await read_witness(node.name(), node.is_index(), own)).ok()) continue;
       count += node.is_index() ? kRequiredWitnessCount : 1;
     }
     answered_witnesses_.insert(node.name());
@@ -71,26 +82,26 @@ Task<Status> DeletionReplay::query_witnesses() {
   co_return absl::OkStatus();
 }
 
-Task<Status> DeletionReplay::read_witness(std::string node, bool is_index) {
+Task<Status> DeletionReplay::read_witness(std::string node, bool is_index, const pb::DeletionLogPage& own) {
   const uint64_t node_hash = hash_text(node);
   pb::ReadDeletionLogRequest request;
+  *request.mutable_known_day_digests() = own.day_digests();
   for (size_t page_count = 0; page_count < kMaxPageCount; ++page_count) {
     CO_ASSIGN_OR_RETURN(const pb::DeletionLogPage page, co_await read_deletion_log(context_, node, request));
-    pb::DeletionLogBatch accepted;
-    for (const pb::DeletionLogEntry& entry : page.entries()) {
+    std::vector<pb::DeletionLogEntry> accepted;
+    std::vector<pb::DeletionLogEntry> signed_entries;
+    for (pb::DeletionLogEntry& entry : expand_certificates(page.entries())) {
       const uint64_t hash = hash_log_entry(entry);
       const auto first = first_witnesses_.find(hash);
       if (is_index || (first != first_witnesses_.end() && first->second != node_hash)) {
-        *accepted.add_entries() = entry;
-      } else if (first_witnesses_.size() < kMaxCandidateCount) {
-        first_witnesses_.emplace(hash, node_hash);
+        accepted.push_back(std::move(entry));
+        continue;
       }
+      if (first_witnesses_.size() < kMaxCandidateCount) first_witnesses_.emplace(hash, node_hash);
+      if (!entry.signature().empty()) signed_entries.push_back(std::move(entry));
     }
-    if (!accepted.entries().empty()) {
-      CO_RETURN_IF_ERROR(
-          (co_await context_.peers.call_rpc(context_.name, kAppendDeletionLog, accepted, kIndexRpcTimeout))
-              .status());
-    }
+    CO_RETURN_IF_ERROR(co_await append_to_own_log(context_, std::move(accepted), ""));
+    CO_RETURN_IF_ERROR(co_await append_to_own_log(context_, std::move(signed_entries), node));
     if (!page.has_more()) break;
     *request.mutable_cursor() = page.cursor();
   }
@@ -118,11 +129,21 @@ Task<Status> DeletionReplay::apply_entries(ShardMask shards) {
       const std::vector<std::string> batches = {batch->SerializeAsString()};
       if (!batch->rows().empty()) CO_RETURN_IF_ERROR(co_await replica_.write_batches(batches));
     }
+    log_size_ = page.size();
+    dropped_until_ = page.dropped_until();
     cursor_ = page.cursor();
     has_more = page.has_more();
   }
   if (has_all_entries) replayed_shards_ = shards;
   co_return absl::OkStatus();
+}
+
+void DeletionReplay::report_status(pb::NodeStatus& status) const {
+  add_metric(status, "index_deletion_log_bytes", "Size of the deletion log.", log_size_);
+  if (dropped_until_ <= std::max<Timestamp>(0, context_.get_retention_horizon())) return;
+  raise_alert(status, "table_full",
+              fmt::format("the deletion log is full, so an index backup or disk from before {} can undo deletions",
+                          format_time(dropped_until_)));
 }
 
 }  // namespace callcap

@@ -10,7 +10,7 @@
 namespace callcap {
 
 // Merges the other nodes' deletion logs into this node's, and that one into its replica. A node without the
-// index role may not write a tombstone, so its entry counts only once a second node has the same one. Used on
+// index role may not write a tombstone, so its entry counts only once a second node has the same one or has signed it. Used on
 // the event loop only.
 class DeletionReplay {
  public:
@@ -24,11 +24,12 @@ class DeletionReplay {
   ShardMask get_replayed_shards() const {
     return generation_ == replica_.get_generation() ? replayed_shards_ : 0;
   }
+  void report_status(pb::NodeStatus& status) const;
 
  private:
   Task<Status> query_witnesses();
-  // Returns once this node's log has the accepted entries of `node`.
-  Task<Status> read_witness(std::string node, bool is_index);
+  // Returns once this node's log has the accepted entries of `node`. `own` has its digests.
+  Task<Status> read_witness(std::string node, bool is_index, const pb::DeletionLogPage& own);
 
   NodeContext& context_;
   Replica& replica_;
@@ -42,6 +43,9 @@ class DeletionReplay {
   ShardMask cursor_shards_ = 0;  // Those that have the entries before `cursor_`.
   ShardMask replayed_shards_ = 0;
   uint64_t generation_ = 0;
+  // As in DeletionLogPage.
+  uint64_t log_size_ = 0;
+  Timestamp dropped_until_ = 0;
 };
 
 }  // namespace callcap

@@ -48,17 +48,19 @@ Task<> poll_index_nodes(NodeContext& context, DeletionLog& log) {
     const std::vector<std::string> sources = list_sources(context);
     if (sources.empty() || !is_log_holder(context)) continue;
     const std::string& source = sources[context.loop.generate_random() % sources.size()];
-    for (bool has_more = true; has_more;) {
+    for (bool has_more = true, is_first_page = true; has_more; is_first_page = false) {
       pb::ReadDeletionLogRequest request;
       *request.mutable_cursor() = cursors[source];
       request.set_known_digest(log.get_digest());
+      // A source that is new or has restarted would otherwise send its whole log.
+      if (!is_first_page || request.cursor().log_id() == 0)
+        request.mutable_known_day_digests()->insert(log.get_day_digests().begin(), log.get_day_digests().end());
       const auto page = co_await read_deletion_log(context, source, request, RpcDelivery::kDeferred);
       if (!page.ok()) break;
-      for (const pb::DeletionLogEntry& entry : page->entries()) log.add_entry(entry);
+      if (!(co_await log.append_entries(expand_certificates(page->entries()))).ok()) break;
       cursors[source] = page->cursor();
       has_more = page->has_more();
     }
-    (co_await log.save_entries(context.clock.get_time())).IgnoreError();
   }
 }
 
@@ -79,17 +81,39 @@ std::vector<std::string> rank_log_witnesses(const NodeContext& context,
 }
 
 struct AppendResult {
-  Status status;
+  StatusOr<pb::DeletionLogBatch> response;
   bool is_witness = false;
 };
 
-Task<AppendResult> label_append(Task<StatusOr<pb::Empty>> request, bool is_witness) {
-  co_return AppendResult{(co_await request).status(), is_witness};
+Task<AppendResult> label_append(Task<StatusOr<pb::DeletionLogBatch>> request, bool is_witness) {
+  co_return AppendResult{co_await request, is_witness};
+}
+
+Task<StatusOr<pb::DeletionLogBatch>> answer_append(NodeContext& context, DeletionLog& log,
+                                                   const TlsFiles* credentials, pb::DeletionLogBatch batch) {
+  std::vector<pb::DeletionLogEntry> entries = expand_certificates(batch.entries());
+  const bool needs_signatures = !batch.supplier().empty();
+  const bool signs_entries = credentials && !needs_signatures && !context.is_standalone &&
+                             is_index_node(*context.membership.get_view(), context.name);
+  if (needs_signatures) {
+    if (!credentials) entries.clear();
+    std::erase_if(entries, std::bind_front(&DeletionLog::contains_entry, &log));
+  }
+  if (!entries.empty() && (needs_signatures || signs_entries)) {
+    const Status status = co_await run_in_worker(context.loop, WorkerPool::kDisk, [&] {
+      return needs_signatures ? remove_unsigned_entries(*credentials, batch.supplier(), entries)
+                              : sign_entries(*credentials, entries);
+    });
+    if (needs_signatures) CO_RETURN_IF_ERROR(status);
+    if (!status.ok()) spdlog::warn("cannot sign the entries of the deletion log: {}", get_message(status));
+  }
+  CO_RETURN_IF_ERROR(co_await log.append_entries(entries));
+  co_return signs_entries ? make_log_batch(std::move(entries)) : pb::DeletionLogBatch();
 }
 
 }  // namespace
 
-Task<> serve_deletion_log(NodeContext& context) {
+Task<> serve_deletion_log(NodeContext& context, const TlsFiles* credentials) {
   DeletionLog log(context.loop, context.disk);
   while (true) {
     const Status status = co_await log.load_entries();
@@ -98,28 +122,17 @@ Task<> serve_deletion_log(NodeContext& context) {
     co_await sleep_for(context.loop, kLoadRetryDelay);
   }
   register_rpc(context.network, kReadDeletionLog,
-               [&](pb::ReadDeletionLogRequest request) -> Task<StatusOr<pb::DeletionLogPage>> {
-                 co_return log.read_page(request);
-               });
-  register_rpc(context.network, kAppendDeletionLog,
-               [&](pb::DeletionLogBatch batch) -> Task<StatusOr<pb::Empty>> {
-                 for (const pb::DeletionLogEntry& entry : batch.entries()) log.add_entry(entry);
-                 CO_RETURN_IF_ERROR(co_await log.save_entries(context.clock.get_time()));
-                 co_return pb::Empty();
-               });
+               [&](pb::ReadDeletionLogRequest request) { return log.read_page(std::move(request)); });
+  register_rpc(context.network, kAppendDeletionLog, [&](pb::DeletionLogBatch batch) {
+    return answer_append(context, log, credentials, std::move(batch));
+  });
   co_await poll_index_nodes(context, log);
 }
 
-Task<Status> log_written_rows(NodeContext& context, const std::vector<pb::Row>& rows,
-                              ShardLayout::NodeShards replicas) {
-  pb::DeletionLogBatch batch;
-  const Timestamp now = context.clock.get_time();
-  for (const pb::Row& row : rows) {
-    for (pb::DeletionLogEntry& entry : make_log_entries({row.key(), row.values()}, now))
-      *batch.add_entries() = std::move(entry);
-  }
-  if (batch.entries().empty()) co_return absl::OkStatus();
-
+Task<Status> log_entries(NodeContext& context, std::vector<pb::DeletionLogEntry> entries,
+                         ShardLayout::NodeShards replicas) {
+  if (entries.empty()) co_return absl::OkStatus();
+  pb::DeletionLogBatch batch = make_log_batch(std::move(entries));
   TaskGroup<AppendResult> requests(context.loop);
   const auto send_request = [&](const std::string& node, bool is_witness) {
     requests.add_task(
@@ -130,7 +143,14 @@ Task<Status> log_written_rows(NodeContext& context, const std::vector<pb::Row>& 
   for (const auto& [node, shards] : replicas) send_request(node, /*is_witness=*/false);
   const std::vector<std::string> witnesses = rank_log_witnesses(context, replicas);
   Status status = absl::UnavailableError("no node has answered");
-  Timestamp deadline = context.loop.get_monotonic_time() + kIndexRpcTimeout;
+  // The witnesses get the signed entries of the first replica.
+  for (const Timestamp deadline = context.loop.get_monotonic_time() + kWitnessTimeout; !status.ok();) {
+    const std::optional<AppendResult> result = co_await requests.take_next(deadline - context.loop.get_monotonic_time());
+    if (!result) break;
+    status = result->response.status();
+    if (status.ok() && result->response->entries_size() == batch.entries_size()) batch = *result->response;
+  }
+  Timestamp deadline = context.loop.get_monotonic_time() + (status.ok() ? kWitnessTimeout : kIndexRpcTimeout);
   size_t asked_count = 0;
   size_t required_count = kWitnessCount;  // Of requests to witnesses.
   for (size_t stored_count = 0; stored_count < kWitnessCount;) {
@@ -138,9 +158,9 @@ Task<Status> log_written_rows(NodeContext& context, const std::vector<pb::Row>& 
       send_request(witnesses[asked_count++], /*is_witness=*/true);
     if (requests.get_pending_count() == 0 || context.loop.get_monotonic_time() >= deadline) break;
     const std::optional<AppendResult> result = co_await requests.take_next(kHedgeDelay);
-    if (result && !status.ok()) status = result->status;
+    if (result && !status.ok()) status = result->response.status();
     if (status.ok()) deadline = std::min(deadline, context.loop.get_monotonic_time() + kWitnessTimeout);
-    if (!result || result->is_witness) ++(result && result->status.ok() ? stored_count : required_count);
+    if (!result || result->is_witness) ++(result && result->response.ok() ? stored_count : required_count);
   }
   if (status.ok()) co_return status;
   co_return absl::UnavailableError("the index has the write, but no deletion log has: " +

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/node_context.h"
+#include "index/entry_signature.h"
 #include "index/shard_layout.h"
 #include "proto/deletion_log.pb.h"
 
@@ -10,15 +11,16 @@ namespace callcap {
 
 inline constexpr RpcMethod<pb::ReadDeletionLogRequest, pb::DeletionLogPage> kReadDeletionLog{
     "index.read_deletion_log"};
-inline constexpr RpcMethod<pb::DeletionLogBatch, pb::Empty> kAppendDeletionLog{"index.append_deletion_log"};
+// An index node answers with the signed entries.
+inline constexpr RpcMethod<pb::DeletionLogBatch, pb::DeletionLogBatch> kAppendDeletionLog{"index.append_deletion_log"};
 
-// Keeps this node's copy on disk and up to date, and serves it. Never returns.
-Task<> serve_deletion_log(NodeContext& context);
+// Keeps this node's copy on disk and up to date, and serves it. Without `credentials`, it neither signs
+// entries nor accepts a signature. Never returns.
+Task<> serve_deletion_log(NodeContext& context, const TlsFiles* credentials);
 
-// Stores the log entries among `rows`, which `replicas` have acknowledged, on those nodes and on two others.
-// Fails only if no node has stored them.
-Task<Status> log_written_rows(NodeContext& context, const std::vector<pb::Row>& rows,
-                              ShardLayout::NodeShards replicas);
+// Stores `entries` on the index nodes `replicas` and on two others. Fails only if no node has stored them.
+Task<Status> log_entries(NodeContext& context, std::vector<pb::DeletionLogEntry> entries,
+                         ShardLayout::NodeShards replicas);
 
 // A failure does not make `node` suspected, because it may only be starting.
 Task<StatusOr<pb::DeletionLogPage>> read_deletion_log(NodeContext& context, std::string node,

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "index/deletion_log.h"
 #include "index/deletion_witness.h"
 #include "index/row_losses.h"
 #include "index/rpc_methods.h"
@@ -247,12 +248,25 @@ Task<ShardFailures> QuorumClient::write_rows(std::vector<pb::Row> rows, ShardMas
     const auto witnessed = co_await send_rows(rows, unwitnessed, /*awaits_witnesses=*/true);
     answers.failures.add_failures(witnessed.failures);
   }
-  std::erase_if(rows,
-                [&](const pb::Row& row) { return get_row_shards(row.key()) & answers.failures.shards; });
-  if (const Status status = co_await log_written_rows(context_, rows, answers.answering_nodes); !status.ok())
+  std::vector<pb::DeletionLogEntry> entries;
+  for (const pb::Row& row : rows) {
+    if (get_row_shards(row.key()) & answers.failures.shards) continue;
+    std::ranges::move(make_log_entries({row.key(), row.values()}, context_.clock.get_time()), std::back_inserter(entries));
+  }
+  if (const Status status = co_await log_entries(context_, std::move(entries), answers.answering_nodes); !status.ok())
     answers.failures.add_failures({shards, status});
   if (session_failures_) session_failures_->add_failures(answers.failures);
   co_return answers.failures;
+}
+
+Task<Status> QuorumClient::log_kept_blocks(const LegId& root, std::string kept_blocks) {
+  std::vector<pb::DeletionLogEntry> entries(1);
+  entries[0].set_key(make_leg_key(root));
+  entries[0].set_kept_blocks(std::move(kept_blocks));
+  entries[0].set_logged_at(context_.clock.get_time());
+  ShardLayout::NodeShards replicas = layouts_.get_layout()->node_shards;
+  std::erase_if(replicas, [&](const auto& entry) { return !(entry.second & get_leg_shard(root)); });
+  return log_entries(context_, std::move(entries), std::move(replicas));
 }
 
 Task<Status> QuorumClient::write_records(std::vector<pb::Record> records) {

@@ -54,6 +54,8 @@ class QuorumClient {
   Task<RowSet> read_keys(std::vector<std::string> keys, ShardMask coverage_shards = 0);
   Task<ShardFailures> write_rows(std::vector<pb::Row> rows, ShardMask coverage_shards = 0);
   Task<Status> write_records(std::vector<pb::Record> records);
+  // Adds a serialized KeptBlockList to the deletion log.
+  Task<Status> log_kept_blocks(const LegId& root, std::string kept_blocks);
   Task<RowSet> read_range(KeyRange range, ShardMask shards, size_t row_limit);
   // Merges the responses for the shards that have a quorum. Fails if none has.
   Task<StatusOr<pb::SearchResponse>> search_calls(pb::SearchRequest request);

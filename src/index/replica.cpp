@@ -5,6 +5,7 @@
 #include "cluster/shared_settings.h"
 #include "index/row_losses.h"
 #include "index/rpc_methods.h"
+#include "index/search_table.h"
 #include "index/search_terms.h"
 #include "index/ticks.h"
 #include "records/conversions.h"
@@ -16,6 +17,8 @@ constexpr size_t kMaxQueuedSize = size_t{256} << 20;
 constexpr Duration kRetryDelay = kSecond;
 // A copied row leaves the write buffer within this time.
 constexpr Duration kMaxStoreDelay = 10 * kMinute;
+// Bounds the growth of the tables while a shard cannot catch up.
+constexpr Duration kMaxExpiryDelay = kHour;
 // A longer interval between ticks means that the process was paused.
 constexpr Duration kMaxTickInterval = 4 * kSecond;
 // Publishers retry within this time once the replica takes writes again.
@@ -57,7 +60,7 @@ Task<> Replica::retry_until_success(std::function<Status()> job) {
 }
 
 Task<> Replica::open_replica() {
-  rows_.set_expiry_enabled(can_expire_calls(context_));
+  rows_.set_expiry_enabled(false);
   co_await retry_until_success([this] { return rows_.open_store(context_.clock.get_time()); });
   // Taking writes during the replay leaves less to repair.
   register_rpc(context_.network, kWriteRows,
@@ -70,7 +73,7 @@ Task<> Replica::open_replica() {
   });
   progress_ = std::move(progress);
   progress_.set_cluster_id(get_cluster_id(context_.hash_key));
-  has_had_calls_ = progress_.saved_retention_horizon() != 0;
+  has_expired_calls_ = progress_.saved_retention_horizon() != 0;
   write_mark_ = rows_.get_replayed_write_mark();
   matches_resident_mark_ = resident_mark_ && *resident_mark_ != 0 && *resident_mark_ <= write_mark_;
   unverified_mark_ = std::max(write_mark_ + 1, context_.clock.get_time());
@@ -284,8 +287,8 @@ Timestamp Replica::get_retention_horizon() const {
 }
 
 void Replica::advance_retention_horizon(Timestamp horizon) {
-  if (!can_expire_calls(context_) || (horizon == 0 && !has_had_calls_)) return;
-  has_had_calls_ = true;
+  if (!can_expire_calls(context_) || (horizon == 0 && !has_expired_calls_)) return;
+  has_expired_calls_ = true;
   progress_.set_saved_retention_horizon(
       std::max(get_retention_horizon(), horizon <= context_.clock.get_time() ? horizon : 0));
 }
@@ -398,17 +401,19 @@ Task<Status> Replica::run_maintenance_step() {
     if (current_shards_ != assigned_shards_ || incoming_shards_ != 0) last_copy_time_ = now;
     const bool has_stored_copied_rows = now > last_copy_time_ + kMaxStoreDelay;
     const bool has_purged_all_ranges = erased_ranges_.empty();
-    const bool is_expiry_enabled = can_expire_calls(context_);
+    // A disk that is not yet verified can lack the keep records that protect its rows.
+    const bool is_expiry_enabled =
+        can_expire_calls(context_) && (!has_unverified_shards() || now > start_time_ + kMaxExpiryDelay);
     uint64_t disk_size = 0;
-    bool has_had_calls = has_had_calls_;
+    bool has_expired_calls = has_expired_calls_;
     CO_ASSIGN_OR_RETURN(
         has_more, co_await run_in_worker(context_.loop, WorkerPool::kIndex, [&]() -> StatusOr<bool> {
           disk_size = store_.get_disk_size();
           rows_.set_retention(get_effective_retention(context_));
           rows_.set_expiry_enabled(is_expiry_enabled);
           RETURN_IF_ERROR(rows_.save_progress(progress));
-          if (!has_had_calls) {
-            ASSIGN_OR_RETURN(has_had_calls, rows_.has_calls());
+          if (!has_expired_calls) {
+            ASSIGN_OR_RETURN(has_expired_calls, has_call_before(store_, retained_times.start));
           }
           if (has_purged_all_ranges) RETURN_IF_ERROR(rows_.confirm_purges());
           if (removed_shards != 0) RETURN_IF_ERROR(rows_.remove_shards(removed_shards));
@@ -431,7 +436,7 @@ Task<Status> Replica::run_maintenance_step() {
           return rows_.remove_expired_data(context_.clock.get_time());
         }));
     disk_size_ = disk_size;
-    has_had_calls_ = has_had_calls;
+    has_expired_calls_ = has_expired_calls;
     if (!has_more) {
       lost_times_ = lost_times.get_intersection(retained_times);
       lossless_shards_ = lossless_shards;

@@ -49,8 +49,8 @@ class Replica {
   void set_lost_nodes(std::vector<std::string> nodes) { lost_nodes_ = std::move(nodes); }
   void set_recoveries(std::vector<pb::RepairCursor> recoveries) { recoveries_ = std::move(recoveries); }
   // Moves RepairProgress.saved_retention_horizon to the later of `horizon` and the node's own. Has no
-  // effect while another node may have a longer retention, or if `horizon` is 0 and the replica never had a
-  // call: nodes that start on an empty etcd do not know the retention of those that have the calls.
+  // effect while another node may have a longer retention, or if `horizon` is 0 and no call has expired on
+  // this replica: nodes that start on an empty etcd do not know the retention of those with the older calls.
   void advance_retention_horizon(Timestamp horizon);
   // Returns the state with the fields that only other index nodes need.
   pb::ReplicaState make_peer_state(uint64_t request_epoch);
@@ -95,7 +95,7 @@ class Replica {
   KeyValueStore& store_;
   Timestamp* resident_mark_;
   bool matches_resident_mark_ = false;
-  bool has_had_calls_ = false;  // This replica, or the two whose retention horizon it has adopted.
+  bool has_expired_calls_ = false;  // This replica, or the two whose retention horizon it has adopted.
   RowStore rows_;
   ShardLayoutCache layouts_;
   pb::RepairProgress progress_;
@@ -118,6 +118,7 @@ class Replica {
   ShardMask lossless_shards_ = 0;
   ShardMask shards_with_losses_ = 0;
   // Monotonic times.
+  const Timestamp start_time_ = context_.loop.get_monotonic_time();
   Timestamp last_tick_time_ = 0;
   Timestamp last_copy_time_ = context_.loop.get_monotonic_time();  // When a shard was last being copied.
   Timestamp last_interruption_time_ = 0;

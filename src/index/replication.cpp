@@ -568,6 +568,7 @@ void Replication::report_status(pb::NodeStatus& status) const {
           fmt::format("the index replica has not been compared with {} for {} s", name, peer_lag / kSecond));
     }
   }
+  deletion_replay_.report_status(status);
   uint64_t repaired_row_count = 0;
   for (const auto& [name, peer] : peers_) repaired_row_count += peer.repair.get_repaired_row_count();
   add_metric(status, "index_catching_up_shards",

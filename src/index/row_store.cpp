@@ -299,16 +299,6 @@ StatusOr<RangeSet> RowStore::read_lost_times(ShardMask shards) const {
   return times;
 }
 
-StatusOr<bool> RowStore::has_calls() const {
-  bool has_call = unsealed_legs_.get_leg_count() != 0;
-  RETURN_IF_ERROR(store_.scan_range(make_prefix_range(make_table_prefix(Table::kSearch)),
-                                    [&](std::string_view, std::string_view) {
-                                      has_call = true;
-                                      return false;
-                                    }));
-  return has_call;
-}
-
 StatusOr<pb::SearchResponse> RowStore::search_calls(pb::SearchRequest request, SearchPart part,
                                                     std::vector<std::string> unsealed_positions,
                                                     Timestamp now) const {

@@ -59,8 +59,6 @@ class RowStore {
   StatusOr<pb::ReadRowsResponse> read_rows(const pb::RowSelection& selection) const;
   // Returns the times for which the loss row of one of `shards` lists lost records.
   StatusOr<RangeSet> read_lost_times(ShardMask shards) const;
-  // True if a leg is unsealed or has a search key.
-  StatusOr<bool> has_calls() const;
   // Requires a valid first position.
   StatusOr<pb::SearchResponse> search_calls(pb::SearchRequest request, SearchPart part,
                                             std::vector<std::string> unsealed_positions, Timestamp now) const;

@@ -147,6 +147,19 @@ KeyRange get_expired_search_range(Timestamp time) {
   return {make_bucket_prefix(0), make_bucket_prefix(std::max<Timestamp>(time, 0) / kHour)};
 }
 
+StatusOr<bool> has_call_before(KeyValueStore& store, Timestamp time) {
+  const std::string prefix = make_term_prefix(std::max<Timestamp>(time, 0) / kHour, "");
+  const KeyRange same_hour = {prefix + get_first_position_before(time), make_prefix_range(prefix).end};
+  bool has_call = false;
+  for (const KeyRange& range : {get_expired_search_range(time), same_hour}) {
+    RETURN_IF_ERROR(store.scan_range(range, [&](std::string_view, std::string_view) {
+      has_call = true;
+      return false;
+    }));
+  }
+  return has_call;
+}
+
 std::vector<SearchPart> list_search_parts(const pb::SearchRequest& request) {
   const int64_t count = list_candidate_keys(request.conditions()).empty() ? 1 : kTermSearchPartCount;
   std::vector<SearchPart> parts;

@@ -12,6 +12,9 @@ std::vector<Mutation> make_search_mutations(std::string_view row_key, std::strin
 // The keys of the hours that end before `time`, except those of kept calls.
 KeyRange get_expired_search_range(Timestamp time);
 
+// True if a call that is not kept has a key, and started before `time`.
+StatusOr<bool> has_call_before(KeyValueStore& store, Timestamp time);
+
 // The hours whose number is `index` modulo `count`. Part 0 also has the kept calls.
 struct SearchPart {
   int64_t index = 0;

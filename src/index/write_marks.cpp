@@ -86,8 +86,8 @@ Timestamp get_known_write_mark(const NodeContext& context, const std::string& re
   return std::max(entry->second.mark, entry->second.unverified_mark);
 }
 
-Task<> serve_write_marks(NodeContext& context) {
-  context.loop.spawn_task(serve_deletion_log(context));
+Task<> serve_write_marks(NodeContext& context, const TlsFiles* credentials) {
+  context.loop.spawn_task(serve_deletion_log(context, credentials));
   const StatusOr<SharedBytes> content = co_await run_in_worker(context.loop, WorkerPool::kDisk, [&] {
     return read_checked_file(context.disk, kMarksPath, kMarksFormatVersion);
   });

@@ -7,13 +7,16 @@
 // write mark, its responses carry that mark, and the other nodes remember it.
 namespace callcap {
 
+struct TlsFiles;
+
 // `state` is from a response of `replica`.
 void record_write_mark(NodeContext& context, const std::string& replica, const pb::ReplicaState& state);
 // Returns the value of WriteRowsRequest.known_write_mark.
 Timestamp get_known_write_mark(const NodeContext& context, const std::string& replica);
 
-// Keeps the recorded marks and the deletion log on disk, and serves them. Never returns.
-Task<> serve_write_marks(NodeContext& context);
+// Keeps the recorded marks and the deletion log on disk, and serves them. `credentials` is for
+// serve_deletion_log. Never returns.
+Task<> serve_write_marks(NodeContext& context, const TlsFiles* credentials = nullptr);
 
 // Returns the answer of each of `nodes`.
 Task<std::vector<StatusOr<pb::WriteMarks>>> read_write_marks(NodeContext& context,

@@ -1,9 +1,13 @@
 #include "index/deletion_log.h"
 
+#include <gtest/gtest-spi.h>
+
+#include "cluster/credentials.h"
 #include "index/deletion_witness.h"
 #include "index/rpc_methods.h"
 #include "proto/access.pb.h"
 #include "records/conversions.h"
+#include "support/temporary_directory.h"
 #include "unit/index/index_fixture.h"
 
 namespace callcap {
@@ -198,7 +202,7 @@ TEST_F(DeletionLogTest, DeletionAndRestartNeedNoOtherNode) {
 TEST_F(DeletionLogTest, LogOfSeveralPagesIsReplayed) {
   store_calls();
   pb::DeletionLogBatch batch;
-  for (uint64_t index = 0; index < 8000; ++index)
+  for (uint64_t index = 0; index < 30000; ++index)
     *batch.add_entries() = make_tombstone_entry({hash_integer(index), 2}, 1);
   *batch.add_entries() = make_tombstone_entry(make_leg("call0").get_id(), 1);
   for (const char* name : {"proxy", "relay"}) call_replica(name, kAppendDeletionLog, batch);
@@ -208,7 +212,7 @@ TEST_F(DeletionLogTest, LogOfSeveralPagesIsReplayed) {
   EXPECT_THAT(find_calls("call0").value(), IsEmpty());
 }
 
-TEST_F(DeletionLogTest, FullLogEvictsItsOldestEntriesAndCompactsItsFiles) {
+TEST_F(DeletionLogTest, FullLogDropsItsOldestEntriesAndSaysSo) {
   constexpr size_t kMaxSize = 16 << 10;
   constexpr uint64_t kEntryCount = 2000;
   start_cluster();
@@ -216,10 +220,10 @@ TEST_F(DeletionLogTest, FullLogEvictsItsOldestEntriesAndCompactsItsFiles) {
   DeletionLog log(context.loop, context.disk, kMaxSize);
   ASSERT_TRUE(run_task(log.load_entries()).ok());
   for (uint64_t index = 1; index <= kEntryCount; ++index) {
-    log.add_entry(make_tombstone_entry({index, 2}, index));
-    ASSERT_TRUE(run_task(log.save_entries(index * kSecond)).ok());
+    ASSERT_TRUE(run_task(log.append_entries({make_tombstone_entry({index, 2}, index)})).ok());
+    if (index == 100) EXPECT_EQ(run_task(log.read_page({})).value().dropped_until(), 0);
   }
-  log.add_entry(make_tombstone_entry({1, 2}, 1));
+  ASSERT_TRUE(run_task(log.append_entries({make_tombstone_entry({1, 2}, 1)})).ok());
   size_t disk_size = 0;
   for (const auto& [path, content] : get_node("client").get_disk().take_snapshot())
     disk_size += path.starts_with("deletions/") ? content.size() : 0;
@@ -228,12 +232,121 @@ TEST_F(DeletionLogTest, FullLogEvictsItsOldestEntriesAndCompactsItsFiles) {
   DeletionLog reloaded_log(context.loop, context.disk, kMaxSize);
   ASSERT_TRUE(run_task(reloaded_log.load_entries()).ok());
   EXPECT_EQ(reloaded_log.get_digest(), log.get_digest());
-  const pb::DeletionLogPage page = reloaded_log.read_page({});
-  ASSERT_GT(page.entries_size(), 20);
-  ASSERT_LT(page.entries_size(), 100);
-  for (const pb::DeletionLogEntry& entry : page.entries())
-    EXPECT_GT(entry.logged_at(), kEntryCount - page.entries_size());
+  const pb::DeletionLogPage page = run_task(reloaded_log.read_page({})).value();
+  ASSERT_GT(page.entries_size(), 200);
+  EXPECT_EQ(page.dropped_until(), kEntryCount - page.entries_size() + 1);
+  for (const pb::DeletionLogEntry& entry : page.entries()) EXPECT_GE(entry.logged_at(), page.dropped_until());
 }
+
+TEST_F(DeletionLogTest, DeletionOutlastsThoseOfAHundredThousandLaterCalls) {
+  store_calls();
+  delete_keep_and_revoke();
+  cluster->run_for(40 * kSecond);
+  for (uint64_t start = 0; start < 200'000; start += 10'000) {
+    pb::DeletionLogBatch batch;
+    for (uint64_t index = start; index < start + 10'000; ++index) {
+      *batch.add_entries() = make_tombstone_entry({index, 2}, cluster->get_time() + kSecond);
+    }
+    call_replica("proxy", kAppendDeletionLog, batch);
+  }
+  restart_with_disks(take_snapshots({"proxy"}));
+  cluster->run_for(kSecond);
+  const pb::DeletionLogPage page = call_replica("proxy", kReadDeletionLog, {});
+  EXPECT_EQ(page.dropped_until(), 0);
+  EXPECT_THAT(page.entries(), testing::Contains(testing::Property(&pb::DeletionLogEntry::key, make_leg_key(make_leg("call0").get_id()))));
+}
+
+TEST_F(DeletionLogTest, ReaderGetsNoFileOfTheDaysThatItHas) {
+  start_cluster();
+  pb::DeletionLogBatch batch;
+  for (uint64_t index = 0; index < 60'000; ++index) *batch.add_entries() = make_tombstone_entry({index, 2}, kDay);
+  for (const char* name : {"proxy", "relay"}) {
+    call_replica(name, kAppendDeletionLog, batch);
+    restart_with_disk(name, get_node(name).get_disk().take_snapshot());
+  }
+  cluster->run_for(kSecond);
+  append_entry("proxy", make_tombstone_entry({1, 3}, 2 * kDay));
+  pb::ReadDeletionLogRequest request;
+  request.set_is_digest_only(true);
+  *request.mutable_known_day_digests() = call_replica("relay", kReadDeletionLog, request).day_digests();
+  request.set_is_digest_only(false);
+  const pb::DeletionLogPage page = call_replica("proxy", kReadDeletionLog, request);
+  EXPECT_EQ(page.entries_size(), 1);
+  EXPECT_FALSE(page.has_more());
+}
+
+TEST_F(DeletionLogTest, EntriesThatAFullDiskRefusedAreSavedLater) {
+  start_cluster();
+  SimulatedNode& node = get_node("client");
+  DeletionLog log(node.get_context().loop, node.get_disk());
+  ASSERT_TRUE(run_task(log.load_entries()).ok());
+  for (uint64_t index = 1; index <= 6; ++index) {
+    node.get_disk().set_capacity(index % 2 == 0 ? uint64_t{1} << 30 : 0);
+    EXPECT_EQ(run_task(log.append_entries({make_tombstone_entry({index, 2}, index)})).ok(), index % 2 == 0);
+    EXPECT_EQ(run_task(log.read_page({})).value().entries_size(), index);
+  }
+  DeletionLog reloaded_log(node.get_context().loop, node.get_disk());
+  ASSERT_TRUE(run_task(reloaded_log.load_entries()).ok());
+  EXPECT_EQ(reloaded_log.get_digest(), log.get_digest());
+}
+
+TEST_F(DeletionLogTest, KnownIssueDeletedCallIsServedWhileAllObserversAreDown) {
+  store_calls();
+  const Disks disks = take_snapshots({"index1", "index2", "index3", "client"});
+  delete_keep_and_revoke();
+  for (const char* name : {"proxy", "relay"}) get_node(name).lose_power();
+  restart_with_disks(disks);
+  cluster->run_for(20 * kSecond);
+  const size_t call_count = find_calls("call0").value_or(std::vector<pb::Manifest>()).size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call_count, 0u), "call_count");
+}
+
+// The parameter is the only node that keeps its log.
+class SignedDeletionLogTest : public DeletionLogTest, public testing::WithParamInterface<const char*> {
+ protected:
+  SignedDeletionLogTest() {
+    CALLCAP_CHECK(create_cluster_credentials(directory).ok());
+    for (const char* name : {"index1", "index2", "index3", "proxy", "relay", "client"}) {
+      CALLCAP_CHECK(issue_certificate(directory, name, {*parse_ip_address("198.18.0.1")}, {}, directory + "/" + name).ok());
+      credentials[name] = std::make_shared<TlsFiles>(load_node_credentials(directory + "/" + name).value().files);
+    }
+  }
+
+  const TemporaryDirectory temporary_directory;
+  const std::string directory = temporary_directory.get_path();
+};
+
+TEST_P(SignedDeletionLogTest, OneSurvivingNodeRestoresTheDecisions) {
+  store_calls();
+  Disks disks = take_snapshots({"index1", "index2", "index3", "client", "proxy", "relay"});
+  delete_keep_and_revoke();
+  cluster->run_for(40 * kSecond);
+  disks[GetParam()] = get_node(GetParam()).get_disk().take_snapshot();
+  restart_with_disks(disks);
+  cluster->run_for(10 * kSecond);
+  expect_all_decisions();
+}
+
+TEST_P(SignedDeletionLogTest, EntryOfOneNodeNeedsAValidSignatureOfAnother) {
+  store_calls();
+  ASSERT_TRUE(create_cluster_credentials(directory + "/other").ok());
+  ASSERT_TRUE(issue_certificate(directory + "/other", "index1", {*parse_ip_address("198.18.0.1")}, {}, directory + "/foreign").ok());
+  const auto make_signed_entry = [this](const TlsFiles& files, const std::string& call_id) {
+    std::vector entries = {make_tombstone_entry(make_leg(call_id).get_id(), 1)};
+    EXPECT_TRUE(sign_entries(files, entries).ok());
+    return entries[0];
+  };
+  append_entry(GetParam(), make_signed_entry(*credentials[GetParam()], "call0"));
+  append_entry(GetParam(), make_signed_entry(load_node_credentials(directory + "/foreign").value().files, "call1"));
+  pb::DeletionLogEntry changed_entry = make_signed_entry(*credentials["index1"], "other");
+  changed_entry.set_key(make_leg_key(make_leg("call2").get_id()));
+  append_entry(GetParam(), changed_entry);
+  restart_with_disks(take_snapshots(replicas));
+  cluster->run_for(kMinute);
+  expect_complete_calls("call", 3);
+}
+
+INSTANTIATE_TEST_SUITE_P(Survivors, SignedDeletionLogTest, testing::Values("client", "proxy", "relay"));
 
 TEST_F(DeletionLogTest, BatchOfWholeRowsWithoutATimeIsLoaded) {
   start_cluster();
@@ -247,7 +360,7 @@ TEST_F(DeletionLogTest, BatchOfWholeRowsWithoutATimeIsLoaded) {
   ASSERT_TRUE(journal.append_batches({batch.SerializeAsString()}, kSecond).ok());
   DeletionLog log(context.loop, context.disk);
   ASSERT_TRUE(run_task(log.load_entries()).ok());
-  EXPECT_EQ(log.read_page({}).entries_size(), 2);
+  EXPECT_EQ(run_task(log.read_page({})).value().entries_size(), 2);
 }
 
 }  // namespace

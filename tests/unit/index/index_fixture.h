@@ -18,11 +18,11 @@ class IndexFixture : public testing::Test {
  protected:
   struct IndexProcess {
     explicit IndexProcess(NodeContext& context, Timestamp* resident_mark = nullptr,
-                          std::unique_ptr<KeyValueStore> tables = nullptr)
+                          std::unique_ptr<KeyValueStore> tables = nullptr, const TlsFiles* files = nullptr)
         : store(context.disk),
           real_store(std::move(tables)),
           role(make_index_role(context, real_store ? *real_store : store, resident_mark)) {
-      context.loop.spawn_task(serve_write_marks(context));
+      context.loop.spawn_task(serve_write_marks(context, files));
       role->start_serving();
     }
 
@@ -81,6 +81,8 @@ class IndexFixture : public testing::Test {
 
   // An index node without an entry restarts as after a reboot.
   std::map<std::string, Timestamp> resident_marks;
+  // An index node without an entry neither signs nor verifies the deletion log.
+  std::map<std::string, std::shared_ptr<TlsFiles>> credentials;
   // If set, it gives an index node its store.
   std::function<std::unique_ptr<KeyValueStore>(const std::string& node)> open_tables;
   std::unique_ptr<SimulatedCluster> cluster;

@@ -1,0 +1,120 @@
+#include "index/entry_signature.h"
+
+#include <fmt/format.h>
+#include <openssl/err.h>
+#include <openssl/pem.h>
+
+#include <map>
+
+#include "base/hash.h"
+#include "runtime/openssl.h"
+#include "runtime/tls_handshake.h"
+#include "runtime/tls_network.h"
+
+namespace callcap {
+namespace {
+
+using Certificate = OpenSslPointer<X509, X509_free>;
+using DigestContext = OpenSslPointer<EVP_MD_CTX, EVP_MD_CTX_free>;
+using File = OpenSslPointer<BIO, BIO_free>;
+
+// The prefix is none that TLS signs with the same key.
+std::string make_signed_text(const pb::DeletionLogEntry& entry) {
+  return fmt::format("callcap deletion log {} {} {}{}{}", entry.key().size(), entry.values().size(), entry.key(),
+                     entry.values(), entry.kept_blocks());
+}
+
+// Returns null unless `der` is the certificate of a node other than `supplier`.
+Certificate parse_signer(X509_STORE& authorities, const std::string& der, const std::string& supplier) {
+  const uint8_t* data = as_bytes(der).data();
+  Certificate certificate(d2i_X509(nullptr, &data, std::ssize(der)));
+  const OpenSslPointer<X509_STORE_CTX, X509_STORE_CTX_free> context(X509_STORE_CTX_new());
+  if (!certificate || X509_STORE_CTX_init(context.get(), &authorities, certificate.get(), nullptr) != 1 ||
+      X509_verify_cert(context.get()) != 1 || get_common_name(*certificate) == supplier)
+    return nullptr;
+  return certificate;
+}
+
+bool has_signature_of(const pb::DeletionLogEntry& entry, X509& signer) {
+  const std::string text = make_signed_text(entry);
+  const DigestContext context(EVP_MD_CTX_new());
+  return EVP_DigestVerifyInit(context.get(), nullptr, nullptr, nullptr, X509_get0_pubkey(&signer)) == 1 &&
+         EVP_DigestVerify(context.get(), as_bytes(entry.signature()).data(), entry.signature().size(),
+                          as_bytes(text).data(), text.size()) == 1;
+}
+
+}  // namespace
+
+Status sign_entries(const TlsFiles& credentials, std::vector<pb::DeletionLogEntry>& entries) {
+  const File key_file(BIO_new_file(credentials.key_file.c_str(), "r"));
+  const File certificate_file(BIO_new_file(credentials.certificate_file.c_str(), "r"));
+  RETURN_IF_ERROR(check_openssl(key_file && certificate_file, "cannot open the node's key and certificate"));
+  const OpenSslPointer<EVP_PKEY, EVP_PKEY_free> key(PEM_read_bio_PrivateKey(key_file.get(), nullptr, nullptr, nullptr));
+  const Certificate certificate(PEM_read_bio_X509(certificate_file.get(), nullptr, nullptr, nullptr));
+  RETURN_IF_ERROR(check_openssl(key && certificate && X509_check_private_key(certificate.get(), key.get()) == 1,
+                                "cannot read the node's key and certificate"));
+  Bytes der(i2d_X509(certificate.get(), nullptr));
+  uint8_t* output = der.data();
+  i2d_X509(certificate.get(), &output);
+
+  Bytes signature(EVP_PKEY_get_size(key.get()));
+  for (pb::DeletionLogEntry& entry : entries) {
+    if (!entry.signature().empty()) continue;
+    const std::string text = make_signed_text(entry);
+    const DigestContext context(EVP_MD_CTX_new());
+    size_t size = signature.size();
+    RETURN_IF_ERROR(check_openssl(
+        EVP_DigestSignInit(context.get(), nullptr, nullptr, nullptr, key.get()) == 1 &&
+            EVP_DigestSign(context.get(), signature.data(), &size, as_bytes(text).data(), text.size()) == 1,
+        "cannot sign with the node's key"));
+    entry.set_signature(signature.data(), size);
+    entry.set_certificate(der.data(), der.size());
+    entry.set_certificate_hash(hash_text(entry.certificate()));
+  }
+  return absl::OkStatus();
+}
+
+Status remove_unsigned_entries(const TlsFiles& credentials, const std::string& supplier,
+                               std::vector<pb::DeletionLogEntry>& entries) {
+  const OpenSslPointer<X509_STORE, X509_STORE_free> authorities(X509_STORE_new());
+  RETURN_IF_ERROR(check_openssl(X509_STORE_load_file(authorities.get(), credentials.ca_file.c_str()) == 1,
+                                "cannot read " + credentials.ca_file.string()));
+  X509_STORE_set_flags(authorities.get(), X509_V_FLAG_NO_CHECK_TIME);
+  std::map<std::string, Certificate> signers;
+  std::erase_if(entries, [&](const pb::DeletionLogEntry& entry) {
+    const auto [signer, is_new] = signers.try_emplace(entry.certificate());
+    if (is_new) signer->second = parse_signer(*authorities, entry.certificate(), supplier);
+    return !signer->second || !has_signature_of(entry, *signer->second);
+  });
+  ERR_clear_error();
+  return absl::OkStatus();
+}
+
+void omit_known_certificate(pb::DeletionLogEntry& entry, std::set<uint64_t>& known_hashes) {
+  if (!entry.certificate().empty() && !known_hashes.insert(entry.certificate_hash()).second)
+    entry.clear_certificate();
+}
+
+pb::DeletionLogBatch make_log_batch(std::vector<pb::DeletionLogEntry> entries) {
+  pb::DeletionLogBatch batch;
+  std::set<uint64_t> known_hashes;
+  for (pb::DeletionLogEntry& entry : entries)
+    omit_known_certificate(*batch.add_entries() = std::move(entry), known_hashes);
+  return batch;
+}
+
+std::vector<pb::DeletionLogEntry> expand_certificates(
+    const google::protobuf::RepeatedPtrField<pb::DeletionLogEntry>& entries) {
+  // A node's certificate has about 500 bytes. A larger one would multiply the memory of a page.
+  constexpr size_t kMaxCertificateSize = 4096;
+  std::vector<pb::DeletionLogEntry> expanded(entries.begin(), entries.end());
+  std::map<uint64_t, std::string> certificates;
+  for (pb::DeletionLogEntry& entry : expanded) {
+    if (!entry.certificate().empty() && entry.certificate().size() <= kMaxCertificateSize)
+      certificates[hash_text(entry.certificate())] = entry.certificate();
+    entry.set_certificate(certificates[entry.certificate_hash()]);
+  }
+  return expanded;
+}
+
+}  // namespace callcap
