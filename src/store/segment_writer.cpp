@@ -256,7 +256,7 @@ SegmentWriter::Placement SegmentWriter::select_placement(size_t max_chunk_count)
   const StorePool& pool = select_reachable_pool(context_, *view, site_);
   std::optional<ErasureCode> grouped_code;
   std::vector<const pb::NodeInfo*> holders;
-  if (uses_parity_groups(pool) && get_writable_format_version(*view) >= 3) {
+  if (uses_parity_groups(pool) && format_upgrade_.choose_version() >= 3) {
     std::vector<const pb::NodeInfo*> nodes = pool.get_nodes();
     std::erase_if(nodes, [this](const pb::NodeInfo* node) { return !is_holder_healthy(*node); });
     const StorePool healthy_pool(std::move(nodes));

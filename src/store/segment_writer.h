@@ -4,6 +4,7 @@
 #include <set>
 
 #include "runtime/synchronization.h"
+#include "store/format_upgrade.h"
 #include "store/domain_backoff.h"
 #include "store/segment_catalog.h"
 #include "store/stripe.h"
@@ -66,6 +67,7 @@ class SegmentWriter {
 
   NodeContext& context_;
   Catalog& catalog_;
+  mutable FormatUpgrade format_upgrade_{context_};
   Lifetime lifetime_;
   const std::string site_;
   const Duration retention_limit_;
