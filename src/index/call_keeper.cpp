@@ -107,14 +107,17 @@ Task<Status> CallKeeper::keep_late_records(LegId leg) {
     if (call.unkept_fragments.empty()) continue;
     pb::ReadDeletionLogRequest request;
     for (const LegScope& call_leg : call.legs) request.add_kept_block_keys(make_leg_key(call_leg.id));
-    CO_ASSIGN_OR_RETURN(const pb::DeletionLogPage page, co_await read_deletion_log(context_, context_.name, request));
+    CO_ASSIGN_OR_RETURN(const pb::DeletionLogPage page,
+                        co_await read_deletion_log(context_, context_.name, request));
     const LoggedCopies logged_copies(page);
     std::vector<pb::Record> copies = call.unkept_fragments;
     const Status copy_status = co_await copy_blocks(
-        context_.loop, copies, std::bind_front(&CallKeeper::copy_or_recover_block, this, std::cref(logged_copies)));
+        context_.loop, copies,
+        std::bind_front(&CallKeeper::copy_or_recover_block, this, std::cref(logged_copies)));
     // A block that has expired stays a gap.
     if (!absl::IsNotFound(copy_status)) status.Update(copy_status);
-    status.Update(co_await write_kept_fragments(quorum_, call.legs.front().id, std::move(call.unkept_fragments), std::move(copies)));
+    status.Update(co_await write_kept_fragments(quorum_, call.legs.front().id,
+                                                std::move(call.unkept_fragments), std::move(copies)));
   }
   co_return status;
 }
@@ -124,7 +127,8 @@ Task<StatusOr<pb::BlockLocation>> CallKeeper::copy_or_recover_block(const Logged
                                                                     pb::BlockLocation location) {
   const std::optional<pb::BlockLocation> logged = logged_copies.find_copy(location);
   const StatusOr<pb::BlockLocation> copy = co_await request_copy(std::move(location));
-  if (logged && (copy.ok() ? logged->content() < copy->content() : absl::IsNotFound(copy.status()))) co_return *logged;
+  if (logged && (copy.ok() ? logged->content() < copy->content() : absl::IsNotFound(copy.status())))
+    co_return *logged;
   co_return copy;
 }
 

@@ -35,7 +35,8 @@ class CallKeeper {
  private:
   Task<> run_attempt(LegId leg, LegId root, Duration delay);
   Task<Status> keep_late_records(LegId leg);
-  Task<StatusOr<pb::BlockLocation>> copy_or_recover_block(const LoggedCopies& logged_copies, pb::BlockLocation location);
+  Task<StatusOr<pb::BlockLocation>> copy_or_recover_block(const LoggedCopies& logged_copies,
+                                                          pb::BlockLocation location);
   Task<StatusOr<pb::BlockLocation>> request_copy(pb::BlockLocation location);
 
   NodeContext& context_;

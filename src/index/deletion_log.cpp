@@ -19,11 +19,14 @@ std::string get_file_path(Timestamp file_id) { return fmt::format("{}/{:020}", k
 
 // Returns `entry` if it is valid, and otherwise the entries of its values.
 std::vector<pb::DeletionLogEntry> normalize_entry(pb::DeletionLogEntry entry) {
-  std::vector<pb::DeletionLogEntry> entries = make_log_entries({entry.key(), entry.values()}, entry.logged_at());
+  std::vector<pb::DeletionLogEntry> entries =
+      make_log_entries({entry.key(), entry.values()}, entry.logged_at());
   const bool is_valid = entry.kept_blocks().empty()
                             ? entries.size() == 1 && entries[0].values() == entry.values()
                             : entry.values().empty() && is_valid_row_key(entry.key());
-  if (is_valid) entries.assign(1, std::move(entry));
+  if (!is_valid) return entries;
+  entries.clear();
+  entries.push_back(std::move(entry));
   return entries;
 }
 
@@ -64,30 +67,32 @@ uint64_t hash_log_entry(const pb::DeletionLogEntry& entry) {
 }
 
 Task<StatusOr<std::vector<pb::DeletionLogEntry>>> DeletionLog::read_entries(Timestamp file_id) {
-  return run_in_worker(loop_, WorkerPool::kDisk, [this, file_id]() -> StatusOr<std::vector<pb::DeletionLogEntry>> {
-    ASSIGN_OR_RETURN(const SharedBytes content, read_file(disk_, get_file_path(file_id)));
-    pb::DeletionLogBatch all;
-    read_frames(content.get_view(), [&](std::string_view batch, bool /*follows_damage*/) {
-      all.MergeFrom(parse_message<pb::DeletionLogBatch>(batch));
-    });
-    std::vector<pb::DeletionLogEntry> entries;
-    for (pb::DeletionLogEntry& entry : expand_certificates(all.entries()))
-      std::ranges::move(normalize_entry(std::move(entry)), std::back_inserter(entries));
-    return entries;
-  });
+  return run_in_worker(
+      loop_, WorkerPool::kDisk, [this, file_id]() -> StatusOr<std::vector<pb::DeletionLogEntry>> {
+        ASSIGN_OR_RETURN(const SharedBytes content, read_file(disk_, get_file_path(file_id)));
+        pb::DeletionLogBatch all;
+        read_frames(content.get_view(), [&](std::string_view batch, bool /*follows_damage*/) {
+          all.MergeFrom(parse_message<pb::DeletionLogBatch>(batch));
+        });
+        std::vector<pb::DeletionLogEntry> entries;
+        for (pb::DeletionLogEntry& entry : expand_certificates(all.entries()))
+          std::ranges::move(normalize_entry(std::move(entry)), std::back_inserter(entries));
+        return entries;
+      });
 }
 
 Task<Status> DeletionLog::load_entries() {
-  CO_ASSIGN_OR_RETURN(const std::vector<std::string> names,
-                      co_await run_in_worker(loop_, WorkerPool::kDisk, [this]() -> StatusOr<std::vector<std::string>> {
-                        ASSIGN_OR_RETURN(std::vector<std::string> paths, disk_.list_files(kDirectory));
-                        if (paths.empty()) return paths;
-                        // A killed process can leave entries that are readable but not yet durable.
-                        ASSIGN_OR_RETURN(const auto file, disk_.open_file(fmt::format("{}/{}", kDirectory, paths.back()),
-                                                                          Disk::OpenMode::kExisting));
-                        RETURN_IF_ERROR(file->sync_data());
-                        return paths;
-                      }));
+  CO_ASSIGN_OR_RETURN(
+      const std::vector<std::string> names,
+      co_await run_in_worker(loop_, WorkerPool::kDisk, [this]() -> StatusOr<std::vector<std::string>> {
+        ASSIGN_OR_RETURN(std::vector<std::string> paths, disk_.list_files(kDirectory));
+        if (paths.empty()) return paths;
+        // A killed process can leave entries that are readable but not yet durable.
+        ASSIGN_OR_RETURN(const auto file, disk_.open_file(fmt::format("{}/{}", kDirectory, paths.back()),
+                                                          Disk::OpenMode::kExisting));
+        RETURN_IF_ERROR(file->sync_data());
+        return paths;
+      }));
   for (const std::string& name : names) {
     Timestamp file_id = 0;
     if (!absl::SimpleAtoi(name, &file_id) || (!files_.empty() && file_id <= files_.back().id)) continue;
@@ -156,7 +161,8 @@ Task<Status> DeletionLog::save_entries() {
     // One entry in each batch, so that a damaged frame loses no other.
     std::vector<std::string> batches;
     std::set<uint64_t> certificate_hashes = file.certificate_hashes;
-    for (const pb::DeletionLogEntry& entry : std::span(file.entries).subspan(saved_end_number_ - file.start_number)) {
+    for (const pb::DeletionLogEntry& entry :
+         std::span(file.entries).subspan(saved_end_number_ - file.start_number)) {
       pb::DeletionLogBatch batch;
       omit_known_certificate(*batch.add_entries() = entry, certificate_hashes);
       batches.push_back(batch.SerializeAsString());
@@ -193,10 +199,12 @@ Task<Status> DeletionLog::remove_oldest_file() {
   for (const pb::DeletionLogEntry& entry : entries) {
     if (hashes_.erase(hash_log_entry(entry)) != 0) toggle_digests(entry);
   }
-  absl::erase_if(kept_block_numbers_, [this](const auto& entry) { return entry.second < files_.front().end_number; });
+  absl::erase_if(kept_block_numbers_,
+                 [this](const auto& entry) { return entry.second < files_.front().end_number; });
   size_ -= files_.front().size;
   files_.pop_front();
-  co_return co_await run_in_worker(loop_, WorkerPool::kDisk, [&] { return disk_.remove_file(get_file_path(file_id)); });
+  co_return co_await run_in_worker(loop_, WorkerPool::kDisk,
+                                   [&] { return disk_.remove_file(get_file_path(file_id)); });
 }
 
 Task<StatusOr<std::vector<pb::DeletionLogEntry>>> DeletionLog::read_entries_from(uint64_t number) {
@@ -224,7 +232,8 @@ Task<StatusOr<pb::DeletionLogPage>> DeletionLog::read_page(pb::ReadDeletionLogRe
   const bool selects_kept_blocks = !request.kept_block_keys().empty();
   const auto is_known_day = [&](int64_t day) {
     const auto known = request.known_day_digests().find(day);
-    return known != request.known_day_digests().end() && day_digests_.contains(day) && day_digests_.at(day) == known->second;
+    return known != request.known_day_digests().end() && day_digests_.contains(day) &&
+           day_digests_.at(day) == known->second;
   };
   uint64_t number = request.cursor().log_id() == log_id_ ? request.cursor().sequence_number() : 0;
   if (request.known_digest() == digest_) number = end_number_;
@@ -232,12 +241,14 @@ Task<StatusOr<pb::DeletionLogPage>> DeletionLog::read_page(pb::ReadDeletionLogRe
   for (uint64_t size = 0; find_file(number) != files_.end() && size < kPageSize;) {
     const LogFile& file = *find_file(number);
     const uint64_t first_number = std::exchange(number, file.end_number);
-    if (selects_kept_blocks ? !kept_block_files.contains(file.start_number) : std::ranges::all_of(file.days, is_known_day))
+    if (selects_kept_blocks ? !kept_block_files.contains(file.start_number)
+                            : std::ranges::all_of(file.days, is_known_day))
       continue;
     if (!selects_kept_blocks) size += file.size;
     CO_ASSIGN_OR_RETURN(std::vector<pb::DeletionLogEntry> entries, co_await read_entries_from(first_number));
     for (pb::DeletionLogEntry& entry : entries) {
-      if (!selects_kept_blocks || (!entry.kept_blocks().empty() && std::ranges::count(request.kept_block_keys(), entry.key()) != 0))
+      if (!selects_kept_blocks ||
+          (!entry.kept_blocks().empty() && std::ranges::count(request.kept_block_keys(), entry.key()) != 0))
         selected.push_back(std::move(entry));
     }
   }

@@ -12,7 +12,8 @@
 #include "runtime/synchronization.h"
 
 // The deletion log has the decisions that an earlier copy of the index must not undo: tombstones, keep
-// records and token revocations. Sniffers have a copy, so an entry has no number, Call-ID or usable block key.
+// records and token revocations. Sniffers have a copy, so an entry has no number, Call-ID or usable block
+// key.
 namespace callcap {
 
 // Returns one entry for each such value of `row`, and ignores all others.
@@ -20,7 +21,8 @@ std::vector<pb::DeletionLogEntry> make_log_entries(RowView row, Timestamp logged
 // Identifies an entry, whenever it was logged.
 uint64_t hash_log_entry(const pb::DeletionLogEntry& entry);
 
-// One node's copy. Only the hashes of the entries and the newest file are in memory. Used on the event loop only.
+// One node's copy. Only the hashes of the entries and the newest file are in memory. Used on the event loop
+// only.
 class DeletionLog {
  public:
   static constexpr uint64_t kMaxSize = uint64_t{1} << 30;
@@ -36,7 +38,9 @@ class DeletionLog {
   // nothing. Concurrent calls share a write. After a failure the entries can still be read.
   Task<Status> append_entries(std::vector<pb::DeletionLogEntry> entries);
   Task<StatusOr<pb::DeletionLogPage>> read_page(pb::ReadDeletionLogRequest request);
-  bool contains_entry(const pb::DeletionLogEntry& entry) const { return hashes_.contains(hash_log_entry(entry)); }
+  bool contains_entry(const pb::DeletionLogEntry& entry) const {
+    return hashes_.contains(hash_log_entry(entry));
+  }
   uint64_t get_digest() const { return digest_; }
   const std::map<int64_t, uint64_t>& get_day_digests() const { return day_digests_; }
 

@@ -34,29 +34,45 @@ StatusOr<pb::RowBatch> find_missing_entries(const RowStore& rows, const pb::Dele
   return rows.find_missing_values(candidates);
 }
 
-Task<Status> append_to_own_log(NodeContext& context, std::vector<pb::DeletionLogEntry> entries, std::string supplier) {
+Task<Status> append_to_own_log(NodeContext& context, std::vector<pb::DeletionLogEntry> entries,
+                               std::string supplier) {
   if (entries.empty()) co_return absl::OkStatus();
   pb::DeletionLogBatch batch = make_log_batch(std::move(entries));
   batch.set_supplier(std::move(supplier));
-  co_return (co_await context.peers.call_rpc(context.name, kAppendDeletionLog, batch, kAppendTimeout)).status();
+  co_return (co_await context.peers.call_rpc(context.name, kAppendDeletionLog, batch, kAppendTimeout))
+      .status();
 }
 
 }  // namespace
 
 Task<> DeletionReplay::collect_entries() {
   while (true) {
-    has_queried_witnesses_ |= (co_await query_witnesses()).ok();
-    co_await sleep_for(context_.loop, has_queried_witnesses_ ? kRetryDelay : kOwnLogRetryDelay);
+    const ShardMask shards = std::exchange(requested_shards_, 0);
+    if (!(co_await query_witnesses(/*asks_suspected_nodes=*/shards != 0)).ok()) {
+      requested_shards_ |= shards;
+      co_await sleep_for(context_.loop, kOwnLogRetryDelay);
+      continue;
+    }
+    queried_shards_ |= shards & ~requested_shards_;
+    co_await query_requested_.wait_until([this] { return requested_shards_ != 0; }, kRetryDelay);
   }
 }
 
+void DeletionReplay::request_query(ShardMask shards) {
+  if (shards == 0) return;
+  requested_shards_ |= shards;
+  queried_shards_ &= ~shards;
+  replayed_shards_ &= ~shards;
+  query_requested_.notify_all();
+}
+
 // Most logs are equal, so their digests decide which ones to read. Fails only without this node's own log.
-Task<Status> DeletionReplay::query_witnesses() {
+Task<Status> DeletionReplay::query_witnesses(bool asks_suspected_nodes) {
   std::vector<pb::NodeInfo> witnesses;
   for (const auto view = context_.membership.get_view();
        const std::string& name : list_observers_and_index_nodes(*view)) {
     if (name != context_.name && !answered_witnesses_.contains(name) &&
-        !(has_queried_witnesses_ && context_.peers.is_suspected(name)))
+        (asks_suspected_nodes || !context_.peers.is_suspected(name)))
       witnesses.push_back(*view->find_node(name));
   }
   if (witnesses.empty()) co_return absl::OkStatus();
@@ -109,7 +125,7 @@ Task<Status> DeletionReplay::read_witness(std::string node, bool is_index, const
 }
 
 Task<Status> DeletionReplay::apply_entries(ShardMask shards) {
-  const bool has_all_entries = has_queried_witnesses_;
+  const ShardMask queried_shards = queried_shards_;
   if (shards == 0 || replica_.is_salvaging()) co_return absl::OkStatus();
   if (generation_ != replica_.get_generation()) cursor_shards_ = replayed_shards_ = 0;
   generation_ = replica_.get_generation();
@@ -134,16 +150,17 @@ Task<Status> DeletionReplay::apply_entries(ShardMask shards) {
     cursor_ = page.cursor();
     has_more = page.has_more();
   }
-  if (has_all_entries) replayed_shards_ = shards;
+  replayed_shards_ = shards & queried_shards & queried_shards_;
   co_return absl::OkStatus();
 }
 
 void DeletionReplay::report_status(pb::NodeStatus& status) const {
   add_metric(status, "index_deletion_log_bytes", "Size of the deletion log.", log_size_);
   if (dropped_until_ <= std::max<Timestamp>(0, context_.get_retention_horizon())) return;
-  raise_alert(status, "table_full",
-              fmt::format("the deletion log is full, so an index backup or disk from before {} can undo deletions",
-                          format_time(dropped_until_)));
+  raise_alert(
+      status, "table_full",
+      fmt::format("the deletion log is full, so an index backup or disk from before {} can undo deletions",
+                  format_time(dropped_until_)));
 }
 
 }  // namespace callcap

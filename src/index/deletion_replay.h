@@ -10,30 +10,35 @@
 namespace callcap {
 
 // Merges the other nodes' deletion logs into this node's, and that one into its replica. A node without the
-// index role may not write a tombstone, so its entry counts only once a second node has the same one or has signed it. Used on
-// the event loop only.
+// index role may not write a tombstone, so its entry counts only once a second node has the same one or has
+// signed it. Used on the event loop only.
 class DeletionReplay {
  public:
-  DeletionReplay(NodeContext& context, Replica& replica) : context_(context), replica_(replica) {}
+  DeletionReplay(NodeContext& context, Replica& replica)
+      : context_(context), replica_(replica), query_requested_(context.loop) {}
 
   // Reads the log of each observer and index node once, whenever it first answers. Never returns.
   Task<> collect_entries();
+  // Asks the nodes that have not answered again before `shards` count as replayed.
+  void request_query(ShardMask shards);
   // Writes the entries that the replica lacks in `shards`.
   Task<Status> apply_entries(ShardMask shards);
-  // The shards that have the entries of all nodes that answered the first request.
+  // The shards that have the entries of all nodes that answered their last requested query.
   ShardMask get_replayed_shards() const {
     return generation_ == replica_.get_generation() ? replayed_shards_ : 0;
   }
   void report_status(pb::NodeStatus& status) const;
 
  private:
-  Task<Status> query_witnesses();
+  Task<Status> query_witnesses(bool asks_suspected_nodes);
   // Returns once this node's log has the accepted entries of `node`. `own` has its digests.
   Task<Status> read_witness(std::string node, bool is_index, const pb::DeletionLogPage& own);
 
   NodeContext& context_;
   Replica& replica_;
-  bool has_queried_witnesses_ = false;
+  Condition query_requested_;
+  ShardMask requested_shards_ = kAllShards;
+  ShardMask queried_shards_ = 0;
   std::set<std::string> answered_witnesses_;
   // For each digest of a log, how many nodes have supplied that log. An index node counts as two.
   std::map<uint64_t, size_t> witness_counts_;

@@ -54,7 +54,8 @@ Task<> poll_index_nodes(NodeContext& context, DeletionLog& log) {
       request.set_known_digest(log.get_digest());
       // A source that is new or has restarted would otherwise send its whole log.
       if (!is_first_page || request.cursor().log_id() == 0)
-        request.mutable_known_day_digests()->insert(log.get_day_digests().begin(), log.get_day_digests().end());
+        request.mutable_known_day_digests()->insert(log.get_day_digests().begin(),
+                                                    log.get_day_digests().end());
       const auto page = co_await read_deletion_log(context, source, request, RpcDelivery::kDeferred);
       if (!page.ok()) break;
       if (!(co_await log.append_entries(expand_certificates(page->entries()))).ok()) break;
@@ -145,7 +146,8 @@ Task<Status> log_entries(NodeContext& context, std::vector<pb::DeletionLogEntry>
   Status status = absl::UnavailableError("no node has answered");
   // The witnesses get the signed entries of the first replica.
   for (const Timestamp deadline = context.loop.get_monotonic_time() + kWitnessTimeout; !status.ok();) {
-    const std::optional<AppendResult> result = co_await requests.take_next(deadline - context.loop.get_monotonic_time());
+    const std::optional<AppendResult> result =
+        co_await requests.take_next(deadline - context.loop.get_monotonic_time());
     if (!result) break;
     status = result->response.status();
     if (status.ok() && result->response->entries_size() == batch.entries_size()) batch = *result->response;

@@ -12,7 +12,8 @@ namespace callcap {
 inline constexpr RpcMethod<pb::ReadDeletionLogRequest, pb::DeletionLogPage> kReadDeletionLog{
     "index.read_deletion_log"};
 // An index node answers with the signed entries.
-inline constexpr RpcMethod<pb::DeletionLogBatch, pb::DeletionLogBatch> kAppendDeletionLog{"index.append_deletion_log"};
+inline constexpr RpcMethod<pb::DeletionLogBatch, pb::DeletionLogBatch> kAppendDeletionLog{
+    "index.append_deletion_log"};
 
 // Keeps this node's copy on disk and up to date, and serves it. Without `credentials`, it neither signs
 // entries nor accepts a signature. Never returns.

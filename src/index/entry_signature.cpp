@@ -20,8 +20,8 @@ using File = OpenSslPointer<BIO, BIO_free>;
 
 // The prefix is none that TLS signs with the same key.
 std::string make_signed_text(const pb::DeletionLogEntry& entry) {
-  return fmt::format("callcap deletion log {} {} {}{}{}", entry.key().size(), entry.values().size(), entry.key(),
-                     entry.values(), entry.kept_blocks());
+  return fmt::format("callcap deletion log {} {} {}{}{}", entry.key().size(), entry.values().size(),
+                     entry.key(), entry.values(), entry.kept_blocks());
 }
 
 // Returns null unless `der` is the certificate of a node other than `supplier`.
@@ -49,10 +49,12 @@ Status sign_entries(const TlsFiles& credentials, std::vector<pb::DeletionLogEntr
   const File key_file(BIO_new_file(credentials.key_file.c_str(), "r"));
   const File certificate_file(BIO_new_file(credentials.certificate_file.c_str(), "r"));
   RETURN_IF_ERROR(check_openssl(key_file && certificate_file, "cannot open the node's key and certificate"));
-  const OpenSslPointer<EVP_PKEY, EVP_PKEY_free> key(PEM_read_bio_PrivateKey(key_file.get(), nullptr, nullptr, nullptr));
+  const OpenSslPointer<EVP_PKEY, EVP_PKEY_free> key(
+      PEM_read_bio_PrivateKey(key_file.get(), nullptr, nullptr, nullptr));
   const Certificate certificate(PEM_read_bio_X509(certificate_file.get(), nullptr, nullptr, nullptr));
-  RETURN_IF_ERROR(check_openssl(key && certificate && X509_check_private_key(certificate.get(), key.get()) == 1,
-                                "cannot read the node's key and certificate"));
+  RETURN_IF_ERROR(
+      check_openssl(key && certificate && X509_check_private_key(certificate.get(), key.get()) == 1,
+                    "cannot read the node's key and certificate"));
   Bytes der(i2d_X509(certificate.get(), nullptr));
   uint8_t* output = der.data();
   i2d_X509(certificate.get(), &output);

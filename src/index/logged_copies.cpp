@@ -14,8 +14,8 @@ namespace {
 pb::BlockLocation apply_key_stream(pb::BlockLocation copy, const std::string& original_key) {
   const std::string label = fmt::format("kept copy {}", fmt::join(get_block_id(copy), " "));
   std::array<uint8_t, EVP_MAX_MD_SIZE> stream{};
-  CALLCAP_CHECK(HMAC(EVP_sha512(), original_key.data(), original_key.size(), as_bytes(label).data(), label.size(),
-                     stream.data(), nullptr));
+  CALLCAP_CHECK(HMAC(EVP_sha512(), original_key.data(), original_key.size(), as_bytes(label).data(),
+                     label.size(), stream.data(), nullptr));
   std::string& key = *copy.mutable_key();
   key.resize(std::min(key.size(), stream.size()));
   std::ranges::transform(key, stream, key.begin(), std::bit_xor());
@@ -30,13 +30,15 @@ std::string serialize_without_location(pb::Record record) {
 
 }  // namespace
 
-pb::KeptBlockList list_block_copies(std::span<const pb::Record> originals, std::span<const pb::Record> copies) {
+pb::KeptBlockList list_block_copies(std::span<const pb::Record> originals,
+                                    std::span<const pb::Record> copies) {
   // After a recovery, two blocks can have equal fragments. The copies are in the order of their originals.
   using Locations = std::vector<const pb::BlockLocation*>;
   std::map<std::string, std::pair<Locations, Locations>> locations_by_fragment;
   for (const pb::Record& record : originals) {
     if (!record.fragment().is_kept())
-      locations_by_fragment[serialize_without_location(record)].first.push_back(&record.fragment().location());
+      locations_by_fragment[serialize_without_location(record)].first.push_back(
+          &record.fragment().location());
   }
   for (const pb::Record& record : copies)
     locations_by_fragment[serialize_without_location(record)].second.push_back(&record.fragment().location());
@@ -44,7 +46,8 @@ pb::KeptBlockList list_block_copies(std::span<const pb::Record> originals, std::
   for (const auto& [fragment, locations] : locations_by_fragment) {
     if (locations.first.size() != locations.second.size()) continue;
     for (size_t index = 0; index < locations.first.size(); ++index)
-      pairs.try_emplace(get_block_id(*locations.first[index]), locations.first[index], locations.second[index]);
+      pairs.try_emplace(get_block_id(*locations.first[index]), locations.first[index],
+                        locations.second[index]);
   }
   pb::KeptBlockList list;
   for (const auto& [id, pair] : pairs) {
@@ -62,8 +65,10 @@ pb::KeptBlockList list_block_copies(std::span<const pb::Record> originals, std::
 
 LoggedCopies::LoggedCopies(const pb::DeletionLogPage& page) {
   for (const pb::DeletionLogEntry& entry : page.entries()) {
-    for (const auto list = parse_message<pb::KeptBlockList>(entry.kept_blocks()); const auto& block : list.blocks()) {
-      pb::BlockLocation& copy = copies_.try_emplace(get_block_id(block.original()), block.copy()).first->second;
+    for (const auto list = parse_message<pb::KeptBlockList>(entry.kept_blocks());
+         const auto& block : list.blocks()) {
+      pb::BlockLocation& copy =
+          copies_.try_emplace(get_block_id(block.original()), block.copy()).first->second;
       if (block.copy().content() <= copy.content()) copy = block.copy();
     }
   }

@@ -12,7 +12,8 @@
 namespace callcap {
 
 // `copies` are fragment records that differ from one of `originals` only in their location and `is_kept`.
-pb::KeptBlockList list_block_copies(std::span<const pb::Record> originals, std::span<const pb::Record> copies);
+pb::KeptBlockList list_block_copies(std::span<const pb::Record> originals,
+                                    std::span<const pb::Record> copies);
 
 class LoggedCopies {
  public:

@@ -251,9 +251,11 @@ Task<ShardFailures> QuorumClient::write_rows(std::vector<pb::Row> rows, ShardMas
   std::vector<pb::DeletionLogEntry> entries;
   for (const pb::Row& row : rows) {
     if (get_row_shards(row.key()) & answers.failures.shards) continue;
-    std::ranges::move(make_log_entries({row.key(), row.values()}, context_.clock.get_time()), std::back_inserter(entries));
+    std::ranges::move(make_log_entries({row.key(), row.values()}, context_.clock.get_time()),
+                      std::back_inserter(entries));
   }
-  if (const Status status = co_await log_entries(context_, std::move(entries), answers.answering_nodes); !status.ok())
+  if (const Status status = co_await log_entries(context_, std::move(entries), answers.answering_nodes);
+      !status.ok())
     answers.failures.add_failures({shards, status});
   if (session_failures_) session_failures_->add_failures(answers.failures);
   co_return answers.failures;

@@ -113,8 +113,12 @@ void Replication::adopt_retention_horizon() {
 
 Task<> Replication::repair_continuously(Peer& peer) {
   while (true) {
+    const ShardMask previous_shards = peer.repair.get_synchronized_shards();
     const bool is_repaired = peer.state && (co_await peer.repair.run_round(peer.state->former_shards())).ok();
     if (is_repaired) {
+      // The earlier requests for the deletion log can have failed because this node was cut off.
+      deletion_replay_.request_query(peer.repair.get_synchronized_shards() & ~previous_shards &
+                                     ~replica_.get_current_shards());
       update_shard_states();
       if (peer.repair.is_comparing_tables()) continue;
     }

@@ -9,7 +9,9 @@ namespace {
 // site that is cut off.
 constexpr size_t kReaderCountPerOutdatedNode = 10;
 
-Task<> probe_node(Peers& peers, std::string name) { (co_await peers.send_probe(std::move(name))).IgnoreError(); }
+Task<> probe_node(Peers& peers, std::string name) {
+  (co_await peers.send_probe(std::move(name))).IgnoreError();
+}
 
 }  // namespace
 
@@ -23,7 +25,8 @@ uint32_t FormatUpgrade::choose_version() {
     ++reader_count;
     if (node.storage_format_version() < kStorageFormatVersion) outdated_nodes.push_back(node.name());
   }
-  if (outdated_nodes.size() * kReaderCountPerOutdatedNode > reader_count) return get_writable_format_version(*view);
+  if (outdated_nodes.size() * kReaderCountPerOutdatedNode > reader_count)
+    return get_writable_format_version(*view);
   const Timestamp now = context_.loop.get_monotonic_time();
   size_t down_count = 0;
   for (const std::string& name : outdated_nodes) {

@@ -4,8 +4,8 @@
 #include <set>
 
 #include "runtime/synchronization.h"
-#include "store/format_upgrade.h"
 #include "store/domain_backoff.h"
+#include "store/format_upgrade.h"
 #include "store/segment_catalog.h"
 #include "store/stripe.h"
 

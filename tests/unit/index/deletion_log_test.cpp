@@ -91,6 +91,24 @@ TEST_F(DeletionLogTest, ReplicasOnOldDisksNeverAnswerWithADeletedCall) {
   expect_all_decisions();
 }
 
+TEST_F(DeletionLogTest, ReplicasThatStartCutOffAskTheObserversAgainBeforeTheyCount) {
+  store_calls();
+  const Disks disks = take_snapshots(replicas);
+  delete_keep_and_revoke();
+  for (int round = 0; round < 8; ++round) {
+    for (const std::string& name : replicas) cluster->set_node_isolated(name, true);
+    restart_with_disks(disks);
+    cluster->run_for(10 * kSecond + round * 400 * kMillisecond);
+    for (const std::string& name : replicas) cluster->set_node_isolated(name, false);
+    for (int step = 0; step < 100; ++step) {
+      const auto calls = find_calls("call0");
+      ASSERT_TRUE(!calls.ok() || calls->empty()) << round;
+      cluster->run_for(50 * kMillisecond);
+    }
+    expect_all_decisions();
+  }
+}
+
 TEST_F(DeletionLogTest, NodesThatOnlyPolledRestoreTheDecisionsWhenTheyStartLate) {
   store_calls();
   const Disks disks = take_snapshots({"index1", "index2", "index3", "client"});
@@ -253,13 +271,15 @@ TEST_F(DeletionLogTest, DeletionOutlastsThoseOfAHundredThousandLaterCalls) {
   cluster->run_for(kSecond);
   const pb::DeletionLogPage page = call_replica("proxy", kReadDeletionLog, {});
   EXPECT_EQ(page.dropped_until(), 0);
-  EXPECT_THAT(page.entries(), testing::Contains(testing::Property(&pb::DeletionLogEntry::key, make_leg_key(make_leg("call0").get_id()))));
+  EXPECT_THAT(page.entries(), testing::Contains(testing::Property(&pb::DeletionLogEntry::key,
+                                                                  make_leg_key(make_leg("call0").get_id()))));
 }
 
 TEST_F(DeletionLogTest, ReaderGetsNoFileOfTheDaysThatItHas) {
   start_cluster();
   pb::DeletionLogBatch batch;
-  for (uint64_t index = 0; index < 60'000; ++index) *batch.add_entries() = make_tombstone_entry({index, 2}, kDay);
+  for (uint64_t index = 0; index < 60'000; ++index)
+    *batch.add_entries() = make_tombstone_entry({index, 2}, kDay);
   for (const char* name : {"proxy", "relay"}) {
     call_replica(name, kAppendDeletionLog, batch);
     restart_with_disk(name, get_node(name).get_disk().take_snapshot());
@@ -307,8 +327,11 @@ class SignedDeletionLogTest : public DeletionLogTest, public testing::WithParamI
   SignedDeletionLogTest() {
     CALLCAP_CHECK(create_cluster_credentials(directory).ok());
     for (const char* name : {"index1", "index2", "index3", "proxy", "relay", "client"}) {
-      CALLCAP_CHECK(issue_certificate(directory, name, {*parse_ip_address("198.18.0.1")}, {}, directory + "/" + name).ok());
-      credentials[name] = std::make_shared<TlsFiles>(load_node_credentials(directory + "/" + name).value().files);
+      CALLCAP_CHECK(
+          issue_certificate(directory, name, {*parse_ip_address("198.18.0.1")}, {}, directory + "/" + name)
+              .ok());
+      credentials[name] =
+          std::make_shared<TlsFiles>(load_node_credentials(directory + "/" + name).value().files);
     }
   }
 
@@ -330,14 +353,17 @@ TEST_P(SignedDeletionLogTest, OneSurvivingNodeRestoresTheDecisions) {
 TEST_P(SignedDeletionLogTest, EntryOfOneNodeNeedsAValidSignatureOfAnother) {
   store_calls();
   ASSERT_TRUE(create_cluster_credentials(directory + "/other").ok());
-  ASSERT_TRUE(issue_certificate(directory + "/other", "index1", {*parse_ip_address("198.18.0.1")}, {}, directory + "/foreign").ok());
+  ASSERT_TRUE(issue_certificate(directory + "/other", "index1", {*parse_ip_address("198.18.0.1")}, {},
+                                directory + "/foreign")
+                  .ok());
   const auto make_signed_entry = [this](const TlsFiles& files, const std::string& call_id) {
     std::vector entries = {make_tombstone_entry(make_leg(call_id).get_id(), 1)};
     EXPECT_TRUE(sign_entries(files, entries).ok());
     return entries[0];
   };
   append_entry(GetParam(), make_signed_entry(*credentials[GetParam()], "call0"));
-  append_entry(GetParam(), make_signed_entry(load_node_credentials(directory + "/foreign").value().files, "call1"));
+  append_entry(GetParam(),
+               make_signed_entry(load_node_credentials(directory + "/foreign").value().files, "call1"));
   pb::DeletionLogEntry changed_entry = make_signed_entry(*credentials["index1"], "other");
   changed_entry.set_key(make_leg_key(make_leg("call2").get_id()));
   append_entry(GetParam(), changed_entry);

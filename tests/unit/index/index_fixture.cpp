@@ -49,7 +49,8 @@ void IndexFixture::add_index_node(const std::string& name, const std::string& fa
   cluster->add_node(info, [this](NodeContext& context) {
     const auto mark = resident_marks.find(context.name);
     return std::make_shared<IndexProcess>(context, mark == resident_marks.end() ? nullptr : &mark->second,
-                                          open_tables ? open_tables(context.name) : nullptr, credentials[context.name].get());
+                                          open_tables ? open_tables(context.name) : nullptr,
+                                          credentials[context.name].get());
   });
 }
 

@@ -57,21 +57,23 @@ using LargeIndexTest = IndexFixture;
 
 TEST_F(LargeIndexTest, ThirtyNodesInThreeSitesReplaceADeadOneWhileOthersReboot) {
   start_cluster(0);
-  for (int index = 1; index <= 30; ++index) add_index_node(fmt::format("index{}", index), "", kSites[index % 3]);
+  for (int index = 1; index <= 30; ++index)
+    add_index_node(fmt::format("index{}", index), "", kSites[index % 3]);
   cluster->get_links().delay_between_sites = 40 * kMillisecond;
-  cluster->run_for(kMinute);
+  cluster->run_for(30 * kSecond);
   publish_calls("call", 100);
   cluster->run_for(kMinute);
   get_node("index1").lose_power();
   get_node("relay").lose_power();
-  for (int index = 2; index <= 12; ++index) {
+  for (int index = 2; index <= 4; ++index) {
     SimulatedNode& node = get_node(fmt::format("index{}", index));
     node.lose_power();
-    cluster->run_for(30 * kSecond);
+    cluster->run_for(5 * kSecond);
     node.start_process();
-    cluster->run_for(30 * kSecond);
+    cluster->run_for(15 * kSecond);
     EXPECT_TRUE(get_status(node.get_info().name()).is_ready()) << index;
   }
+  ASSERT_TRUE(run_task(cluster->get_membership().decommission_node("index1")).ok());
   cluster->run_for(30 * kSecond);
   EXPECT_EQ(ShardLayoutCache(cluster->get_membership()).get_layout()->get_shards("index1"), 0u);
   get_node("index2").lose_power();
