@@ -210,6 +210,7 @@ class Node {
                             [this](pb::NodeStatus& status) { report_process_status(status); }};
     resources.store_options = store_directories_->get_store_options();
     resources.resident_mark = resident_mark_.get();
+    resources.credentials = &credentials_.files;
     resources.sniffer_options.get_process_cpu_time = get_process_cpu_time;
     resources.sniffer_options.process_start_time = start_time_;
     roles_.emplace(*context_, resources);

@@ -8,6 +8,8 @@
 
 namespace callcap {
 
+struct TlsFiles;
+
 // Selects a node's roles. The pointers must outlive them.
 struct RoleResources {
   PacketSource* packet_source = nullptr;  // Set for a sniffer.
@@ -18,6 +20,7 @@ struct RoleResources {
   std::function<void(pb::NodeStatus&)> report_process_status = [](pb::NodeStatus& /*status*/) {};
   Timestamp* resident_mark = nullptr;  // See index/resident_mark.h.
   StoreOptions store_options;
+  const TlsFiles* credentials = nullptr;  // For the signatures of the deletion log.
 };
 
 // The running roles and clients of one node, real or simulated. Create it on the event loop, and destroy it
