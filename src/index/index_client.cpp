@@ -162,7 +162,9 @@ class QuorumIndexClient : public IndexClient {
 
   Task<Status> keep_call(pb::Manifest manifest, std::vector<pb::Record> kept_fragments) override {
     for (pb::Record& record : kept_fragments) record.mutable_fragment()->set_is_kept(true);
-    CO_RETURN_IF_ERROR(co_await quorum_.write_records(std::move(kept_fragments)));
+    CO_RETURN_IF_ERROR(co_await write_kept_fragments(
+        quorum_, from_proto(manifest.legs(0).id()),
+        std::vector(manifest.fragments().begin(), manifest.fragments().end()), std::move(kept_fragments)));
     co_return co_await write_keep_records(quorum_, manifest);
   }
 

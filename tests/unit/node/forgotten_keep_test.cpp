@@ -30,7 +30,13 @@ class ForgottenKeepTest : public KeptCallFixture {
       std::ranges::copy_if(disks[name], std::inserter(disk, disk.end()), is_replaced);
       get_node(name).get_disk().restore_snapshot(disk);
     }
-    for (const std::string& name : replicas) get_node(name).start_process();
+    // The replicas run for a while before they can catch up.
+    for (const std::string& name : replicas) {
+      cluster->set_node_isolated(name, true);
+      get_node(name).start_process();
+    }
+    cluster->run_for(10 * kSecond);
+    for (const std::string& name : replicas) cluster->set_node_isolated(name, false);
     cluster->run_for(30 * kSecond);
   }
 
@@ -47,15 +53,21 @@ class ForgottenKeepTest : public KeptCallFixture {
   const std::vector<std::string> replicas = {"index1", "index2", "index3"};
 };
 
-TEST_F(ForgottenKeepTest, CallOutlastsTheRetentionAfterARollbackOfAllReplicas) {
+// The parameter is the time from the keep to the recovery. The retention is 5 minutes.
+class LateRecoveryTest : public ForgottenKeepTest, public ::testing::WithParamInterface<Duration> {};
+
+INSTANTIATE_TEST_SUITE_P(Delays, LateRecoveryTest, ::testing::Values(0, 15 * kMinute));
+
+TEST_P(LateRecoveryTest, CallOutlastsTheRetentionAfterARollbackOfAllReplicas) {
   std::map<std::string, SimulatedDisk::Snapshot> disks;
   for (const std::string& name : replicas) disks[name] = get_node(name).get_disk().take_snapshot();
   keep_and_delete();
+  cluster->run_for(GetParam());
   replace_indexes(disks);
   expect_only_the_kept_call();
 }
 
-TEST_F(ForgottenKeepTest, CallOutlastsTheRetentionAfterTheRestoreOfAnEarlierBackup) {
+TEST_P(LateRecoveryTest, CallOutlastsTheRetentionAfterTheRestoreOfAnEarlierBackup) {
   std::vector<std::string> journal_files;
   for (const auto& [path, content] : get_node("index1").get_disk().take_snapshot()) {
     if (path.starts_with("index/journal")) journal_files.emplace_back(as_text(content));
@@ -68,10 +80,24 @@ TEST_F(ForgottenKeepTest, CallOutlastsTheRetentionAfterTheRestoreOfAnEarlierBack
       }).ok());
   keep_and_delete();
   replace_indexes({});
-  cluster->run_for(30 * kSecond);
+  cluster->run_for(30 * kSecond + GetParam());
   ASSERT_TRUE(replace_file(get_node("index2").get_disk(), "index/restore/backup", backup).ok());
   cluster->run_for(20 * kSecond);
   expect_only_the_kept_call();
+}
+
+TEST_F(ForgottenKeepTest, LogOfASnifferHasNoBlockKey) {
+  const pb::Manifest original = find_calls("first").at(0);
+  keep_call("first");
+  cluster->run_for(40 * kSecond);
+  SimulatedNode& node = get_node("gateway");
+  const auto page = node.run_task(read_deletion_log(node.get_context(), "gateway", {})).value();
+  ASSERT_THAT(page.entries(), ::testing::Contains(::testing::Property(&pb::DeletionLogEntry::kept_blocks,
+                                                                      ::testing::Ne(""))));
+  for (const pb::Manifest& manifest : {original, find_calls("first").at(0)}) {
+    for (const pb::Record& record : manifest.fragments())
+      EXPECT_EQ(page.SerializeAsString().find(record.fragment().location().key()), std::string::npos);
+  }
 }
 
 TEST_F(ForgottenKeepTest, SnifferAndStoreNodeMayNotAppendToTheLogOfAnotherNode) {
