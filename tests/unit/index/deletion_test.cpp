@@ -1,3 +1,4 @@
+#include "index/quorum_client.h"
 #include "index/row.h"
 #include "index/rpc_methods.h"
 #include "index/tombstones.h"
@@ -291,6 +292,29 @@ TEST_F(LateLegDeletionTest, ErasureWaitsForAnUnreachableSniffer) {
   cluster->run_for(kMinute);
   EXPECT_FALSE(has_record("index1", child));
   EXPECT_FALSE(has_record("index1", leg));
+}
+
+TEST_F(LateLegDeletionTest, ErasureDoesNotWaitForANodeThatCarriesOnlyMedia) {
+  publish_calls("earlier", 1);
+  cluster->run_for(10 * kSecond);
+  get_node("relay").lose_power();
+  // Its only coverage is of several days ago.
+  pb::NodeInfo info;
+  info.set_name("spare");
+  info.set_is_sniffer(true);
+  const Timestamp time = cluster->get_time() - 3 * kDay;
+  pb::Coverage coverage = make_test_coverage("spare", {time, time + kMinute});
+  coverage.set_traffic(pb::Coverage::MEDIA);
+  cluster->add_node(info, [](NodeContext& /*context*/) { return std::make_shared<int>(); }).lose_power();
+  std::vector<pb::Row> rows = {make_row(make_coverage_key(time / kDay, "spare"), "")};
+  append_value(*rows[0].mutable_values(), coverage.SerializeAsString());
+  QuorumClient quorum(get_node("client").get_context(), kSecond);
+  ASSERT_EQ(run_task(quorum.write_rows(rows, kAllShards)).error, absl::OkStatus());
+  cluster->run_for(10 * kSecond);
+  const TestLeg child = make_leg("child");
+  publish_child(child, leg);
+  cluster->run_for(kMinute);
+  EXPECT_FALSE(has_record("index1", child));
 }
 
 TEST_F(LateLegDeletionTest, ChildOfALaterCallWithTheDeletedLegIdIsNotErased) {
