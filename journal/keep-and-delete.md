@@ -19,6 +19,10 @@ one key per call, a refused deletion would withdraw the intent of a concurrent o
 An intent has no short timeout. The tombstone of a failed deletion can be on one replica that returns at any time, and a paused API node can resume at any
 time. So after a deletion that failed part-way, `keep` exempts the call but answers `unavailable` and says why, until the retention period ends.
 
+That answer was later limited. The intent now has a deadline, after which replicas refuse the deletion's tombstones, so a paused node can no longer write one. After it, a keep
+asks every index node, behind an empty write that flushes its queue, and copies any tombstone to a quorum. Then it withdraws the intent, and its last lookup decides. Asking only
+the three replicas was rejected: a replaced one can return with the tombstone and get the shard back.
+
 **Test.** `tests/unit/node/kept_call_deletion_test.cpp` bisects the delay between the two requests in the simulator. That test still passed without the intents, because a keep's
 last read came after the tombstones. A second test pauses the deleting node at each of its steps, and fails without them.
 

@@ -55,7 +55,7 @@ ApiResult keep_call(const ApiRequest& request, pb::Manifest manifest) {
   ApiBackend& backend = request.backend;
   RETURN_IF_ERROR(request.write_audit_entry("keep", manifest.id()));
   RETURN_IF_ERROR(backend.run_on_loop(
-      [&] { return copy_and_keep_call(backend.node.loop, backend.index, backend.store, manifest); }));
+      [&] { return copy_and_keep_call(backend.node, backend.index, backend.store, manifest); }));
   return make_confirmation(fmt::format("call {} is kept until it is deleted", manifest.id()));
 }
 

@@ -5,7 +5,9 @@
 #include "api/http_message.h"
 #include "cluster/deleted_blocks.h"
 #include "index/call_keeper.h"
+#include "index/tombstone_check.h"
 #include "runtime/synchronization.h"
+#include "records/conversions.h"
 
 namespace callcap {
 namespace {
@@ -15,21 +17,48 @@ constexpr size_t kIntentPageSize = 256;
 constexpr Duration kIntentTimeout = 5 * kSecond;
 constexpr Duration kIntentPollInterval = 200 * kMillisecond;
 
+// A deletion can write its tombstones for this long.
+constexpr Duration kDeletionTimeout = kMinute;
+// How far the clock of a replica may lag that of a node that keeps a call.
+constexpr Duration kMaxReplicaClockLag = 10 * kSecond;
+// That of the intents of release 0.4.0, whose deletions have no deadline.
+constexpr uint64_t kUnlimitedIntentVersion = 1;
+
 // A deletion's intent is a catalog entry under its call's root leg. The value is the manifest id, and empty
-// once the intent is withdrawn.
+// once the intent is withdrawn. The version of a standing intent is the deadline of its tombstones.
 std::string make_intent_prefix(const pb::LegId& leg) {
   return fmt::format("deleting/{:016x}-{:016x}/", leg.call_id_hash(), leg.tag_hash());
 }
 
-// True if an intent under `leg` names a call that still exists and has the id `call_id`.
-Task<StatusOr<bool>> has_deletion_intent(IndexClient& index, pb::LegId leg, std::string call_id) {
+Task<Status> withdraw_intent(IndexClient& index, CatalogEntry intent) {
+  ++intent.version;
+  intent.value.clear();
+  return index.put_entry(std::move(intent));
+}
+
+// Withdraws `intent` if its deletion can write no further tombstone, and has written none for `call`.
+Task<Status> withdraw_failed_intent(NodeContext& context, IndexClient& index, CatalogEntry intent,
+                                    const pb::Manifest& call) {
+  if (intent.version == kUnlimitedIntentVersion ||
+      std::cmp_less(context.clock.get_time() - kMaxReplicaClockLag, intent.version))
+    co_return absl::UnavailableError("the deletion is in progress");
+  std::vector<LegId> legs;
+  for (const pb::ManifestLeg& leg : call.legs()) legs.push_back(from_proto(leg.id()));
+  CO_RETURN_IF_ERROR(co_await spread_tombstones(context, std::move(legs)));
+  co_return co_await withdraw_intent(index, std::move(intent));
+}
+
+// True if an intent under `leg` names `call`, and its deletion can still erase that call unnoticed.
+Task<StatusOr<bool>> has_deletion_intent(NodeContext& context, IndexClient& index, pb::LegId leg,
+                                         const pb::Manifest& call) {
   for (std::string cursor;;) {
     CO_ASSIGN_OR_RETURN(const std::vector<CatalogEntry> intents,
                         co_await index.scan_entries(make_intent_prefix(leg), cursor, kIntentPageSize));
     for (const CatalogEntry& intent : intents) {
       if (intent.value.empty()) continue;
       CO_ASSIGN_OR_RETURN(const std::vector<pb::Manifest> calls, co_await index.find_calls(intent.value));
-      if (std::ranges::count(calls, call_id, &pb::Manifest::id) != 0) co_return true;
+      if (std::ranges::count(calls, call.id(), &pb::Manifest::id) == 0) continue;
+      if (!(co_await withdraw_failed_intent(context, index, intent, call)).ok()) co_return true;
     }
     if (intents.size() < kIntentPageSize) co_return false;
     cursor = intents.back().key;
@@ -37,7 +66,8 @@ Task<StatusOr<bool>> has_deletion_intent(IndexClient& index, pb::LegId leg, std:
 }
 
 // Returns true once no deletion that has missed the call's keep records can erase it, and false if one has.
-Task<StatusOr<bool>> confirm_keep(EventLoop& loop, IndexClient& index, std::string id) {
+Task<StatusOr<bool>> confirm_keep(NodeContext& context, IndexClient& index, std::string id) {
+  EventLoop& loop = context.loop;
   const Timestamp deadline = loop.get_monotonic_time() + kIntentTimeout;
   while (true) {
     CO_ASSIGN_OR_RETURN(const std::vector<pb::Manifest> calls, co_await index.find_calls(id));
@@ -45,7 +75,7 @@ Task<StatusOr<bool>> confirm_keep(EventLoop& loop, IndexClient& index, std::stri
     bool is_contested = false;
     for (const pb::ManifestLeg& leg : calls.front().legs()) {
       CO_ASSIGN_OR_RETURN(const bool has_intent,
-                          co_await has_deletion_intent(index, leg.id(), calls.front().id()));
+                          co_await has_deletion_intent(context, index, leg.id(), calls.front()));
       is_contested |= has_intent;
     }
     // An intent also names no call if its deletion has just succeeded.
@@ -72,15 +102,15 @@ Task<Status> check_call_is_unkept(IndexClient& index, std::string id) {
 
 }  // namespace
 
-Task<Status> copy_and_keep_call(EventLoop& loop, IndexClient& index, StoreClient& store,
+Task<Status> copy_and_keep_call(NodeContext& context, IndexClient& index, StoreClient& store,
                                 pb::Manifest manifest) {
   std::vector<pb::Record> records(manifest.fragments().begin(), manifest.fragments().end());
   std::erase_if(records, [](const pb::Record& record) { return record.fragment().is_kept(); });
   Status status =
-      to_unavailable(co_await copy_blocks(loop, records, std::bind_front(&StoreClient::keep_block, &store)));
+      to_unavailable(co_await copy_blocks(context.loop, records, std::bind_front(&StoreClient::keep_block, &store)));
   if (status.ok()) {
     CO_RETURN_IF_ERROR(to_unavailable(co_await index.keep_call(manifest, records)));
-    const StatusOr<bool> is_kept = co_await confirm_keep(loop, index, manifest.id());
+    const StatusOr<bool> is_kept = co_await confirm_keep(context, index, manifest.id());
     if (!is_kept.ok() || *is_kept) co_return to_unavailable(is_kept.status());
     status = absl::NotFoundError(fmt::format("call {} was deleted before it was kept", manifest.id()));
   }
@@ -92,18 +122,17 @@ Task<Status> copy_and_keep_call(EventLoop& loop, IndexClient& index, StoreClient
 }
 
 Task<Status> delete_unkept_call(NodeContext& context, IndexClient& index, pb::Manifest manifest) {
-  CatalogEntry intent{.key = fmt::format("{}{:016x}", make_intent_prefix(manifest.legs(0).id()),
+  const Timestamp deadline = context.clock.get_time() + kDeletionTimeout;
+  const CatalogEntry intent{.key = fmt::format("{}{:016x}", make_intent_prefix(manifest.legs(0).id()),
                                          context.loop.generate_random()),
-                      .version = 1,
+                      .version = static_cast<uint64_t>(deadline),
                       .value = manifest.id(),
                       .expires_at = context.clock.get_time() + context.retention};
   Status status = to_unavailable(co_await index.put_entry(intent));
   if (status.ok()) status = co_await check_call_is_unkept(index, manifest.id());
   // The intent then stays, because the tombstones of a failed deletion can be on one replica.
-  if (status.ok()) co_return to_unavailable(co_await index.delete_call(std::move(manifest)));
-  ++intent.version;
-  intent.value.clear();
-  (co_await index.put_entry(intent)).IgnoreError();
+  if (status.ok()) co_return to_unavailable(co_await index.delete_call(std::move(manifest), deadline));
+  (co_await withdraw_intent(index, intent)).IgnoreError();
   co_return status;
 }
 

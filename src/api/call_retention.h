@@ -9,7 +9,7 @@ namespace callcap {
 
 // Copies the blocks of a sealed call to segments that never expire, and exempts its records from retention.
 // Returns NotFound if the call was deleted meanwhile, and Unavailable for any other failure.
-Task<Status> copy_and_keep_call(EventLoop& loop, IndexClient& index, StoreClient& store,
+Task<Status> copy_and_keep_call(NodeContext& context, IndexClient& index, StoreClient& store,
                                 pb::Manifest manifest);
 
 // Returns FailedPrecondition, and erases nothing, if the call is kept. Any other failure gives Unavailable.

@@ -168,9 +168,10 @@ class QuorumIndexClient : public IndexClient {
     co_return co_await write_keep_records(quorum_, manifest);
   }
 
-  Task<Status> delete_call(pb::Manifest manifest) override {
+  Task<Status> delete_call(pb::Manifest manifest, Timestamp deadline) override {
     CO_ASSIGN_OR_RETURN(const auto calls,
                         co_await read_calls({from_proto(manifest.legs(0).id())}, manifest.start()));
+    QuorumClient writer = quorum_.limit_write_time(deadline);
     // Withheld packets go first, because only the call's records refer to them.
     std::vector<pb::Record> records;
     for (const EvaluatedCall& call : calls) {
@@ -180,12 +181,12 @@ class QuorumIndexClient : public IndexClient {
             ->set_end(entry.range().end());
       }
     }
-    if (!records.empty()) CO_RETURN_IF_ERROR(co_await quorum_.write_records(std::exchange(records, {})));
+    if (!records.empty()) CO_RETURN_IF_ERROR(co_await writer.write_records(std::exchange(records, {})));
     for (const EvaluatedCall& call : calls) {
       std::ranges::move(make_tombstones(call.legs, call.record_range.start, call.deletion_end),
                         std::back_inserter(records));
     }
-    CO_RETURN_IF_ERROR(co_await quorum_.write_records(std::move(records)));
+    CO_RETURN_IF_ERROR(co_await writer.write_records(std::move(records)));
     if (const Status status = co_await release_kept_blocks(calls); !status.ok())
       spdlog::warn("cannot free the space of the deleted call {}: {}", manifest.id(), get_message(status));
     co_return absl::OkStatus();

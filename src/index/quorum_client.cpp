@@ -226,7 +226,7 @@ Task<RowSet> QuorumClient::read_range(KeyRange range, ShardMask shards, size_t r
 Task<QuorumClient::Answers<pb::WriteRowsResponse>> QuorumClient::send_rows(const std::vector<pb::Row>& rows,
                                                                            ShardMask shards,
                                                                            bool awaits_witnesses) {
-  return query_replicas(kWriteRows, shards, [&rows, awaits_witnesses](ShardMask node_shards) {
+  return query_replicas(kWriteRows, shards, [this, &rows, awaits_witnesses](ShardMask node_shards) {
     pb::RowBatch batch;
     for (const pb::Row& row : rows) {
       if (get_row_shards(row.key()) & node_shards) *batch.add_rows() = row;
@@ -234,6 +234,7 @@ Task<QuorumClient::Answers<pb::WriteRowsResponse>> QuorumClient::send_rows(const
     pb::WriteRowsRequest request;
     request.add_batches(batch.SerializeAsString());
     request.set_awaits_witnesses(awaits_witnesses);
+    request.set_deadline(write_deadline_);
     return request;
   });
 }
@@ -340,6 +341,12 @@ QuorumClient QuorumClient::start_session(Duration suspected_node_timeout) const 
   session.suspected_node_timeout_ = suspected_node_timeout;
   session.session_failures_.emplace();
   return session;
+}
+
+QuorumClient QuorumClient::limit_write_time(Timestamp deadline) const {
+  QuorumClient client = *this;
+  client.write_deadline_ = deadline;
+  return client;
 }
 
 ShardMask QuorumClient::get_available_shards(const ShardLayout& layout) const {

@@ -69,6 +69,8 @@ class QuorumClient {
   // fail at once, and get_session_failures has it.
   QuorumClient start_session(Duration suspected_node_timeout) const;
   const ShardFailures& get_session_failures() const { return *session_failures_; }
+  // Returns a client whose writes the replicas refuse after the cluster time `deadline`.
+  QuorumClient limit_write_time(Timestamp deadline) const;
 
  private:
   template <typename Response>
@@ -90,6 +92,7 @@ class QuorumClient {
   Duration suspected_node_timeout_;
   Duration catch_up_timeout_;
   ShardLayoutCache layouts_;
+  Timestamp write_deadline_ = 0;
   ShardMask last_failed_shards_ = 0;
   std::optional<ShardFailures> session_failures_;
   std::shared_ptr<const ClusterView> checked_view_;

@@ -155,6 +155,8 @@ Task<StatusOr<pb::SearchResponse>> Replica::answer_search(pb::SearchRequest requ
 Task<StatusOr<pb::WriteRowsResponse>> Replica::answer_write(pb::WriteRowsRequest request) {
   if (request.known_write_mark() != unverified_mark_)
     known_mark_ = std::max(known_mark_, request.known_write_mark());
+  if (request.deadline() != 0 && context_.clock.get_time() > request.deadline())
+    co_return absl::AbortedError("the write has arrived after its deadline");
   // A write from before a shard was current may have no mark of its own.
   const ShardMask marked_shards = request.awaits_witnesses() ? current_shards_ : kAllShards;
   auto& batches = *request.mutable_batches();

@@ -46,7 +46,7 @@ class FakeIndex : public IndexClient {
     calls.at(0).mutable_fragments()->Add(kept_fragments.begin(), kept_fragments.end());
     co_return absl::OkStatus();
   }
-  Task<Status> delete_call(pb::Manifest manifest) override {
+  Task<Status> delete_call(pb::Manifest manifest, Timestamp /*deadline*/) override {
     std::erase_if(calls, [&](const pb::Manifest& call) { return call.id() == manifest.id(); });
     co_return absl::OkStatus();
   }

@@ -10,7 +10,7 @@ class KeptCallDeletionTest : public KeptCallFixture {
   Task<Status> keep_after(std::string node, pb::Manifest call, Duration delay) {
     EventLoop& loop = get_node(node).get_context().loop;
     co_await sleep_for(loop, delay);
-    co_return co_await copy_and_keep_call(loop, get_roles(node).get_index_client(),
+    co_return co_await copy_and_keep_call(get_node(node).get_context(), get_roles(node).get_index_client(),
                                           get_roles(node).get_store_client(), call);
   }
 
@@ -92,6 +92,54 @@ TEST_F(KeptCallDeletionTest, PausedDeletionErasesNoCallWhoseKeepWasConfirmed) {
   }
   EXPECT_THAT(keep_codes,
               ::testing::IsSupersetOf({absl::StatusCode::kNotFound, absl::StatusCode::kUnavailable}));
+}
+
+// The deleting node stops at each of its steps. The parameter is true if it is paused, and otherwise its
+// requests reach only its own replica until it loses power.
+class FailedDeletionTest : public KeptCallDeletionTest, public ::testing::WithParamInterface<bool> {};
+
+TEST_P(FailedDeletionTest, LaterKeepEitherSucceedsForGoodOrFindsTheCallDeleted) {
+  constexpr int kStepCount = 8;
+  SimulatedNode& deleting_node = get_node("index2");
+  const pb::Manifest first_call = find_calls("first").at(0);
+  const Timestamp start = cluster->get_time();
+  ASSERT_TRUE(deleting_node.run_task(delete_after("index2", first_call, 0)).ok());
+  const Duration deletion_duration = cluster->get_time() - start;
+  std::set<absl::StatusCode> keep_codes;
+  for (int step = 1; step < kStepCount; ++step) {
+    send_call("call" + std::to_string(step), kSecond);
+    cluster->run_for(kMinute);
+    const pb::Manifest call = find_calls("call" + std::to_string(step)).at(0);
+    Status deletion_status;
+    deleting_node.get_context().loop.spawn_task(store_result(delete_after("index2", call, 0), deletion_status));
+    cluster->run_for(deletion_duration * step / kStepCount);
+    deleting_node.set_paused(GetParam());
+    cluster->set_node_isolated("index2", !GetParam());
+    cluster->run_for(20 * kSecond);
+    if (!GetParam()) deleting_node.lose_power();
+    cluster->run_for(kMinute);
+    const Status early_status = get_node("index1").run_task(keep_after("index1", call, 0));
+    deleting_node.set_paused(false);
+    cluster->set_node_isolated("index2", false);
+    if (!GetParam()) deleting_node.start_process();
+    cluster->run_for(2 * kSecond);
+    const Status status = get_node("index1").run_task(keep_after("index1", call, 0));
+    cluster->run_for(30 * kSecond);
+    EXPECT_TRUE(status.ok() || (absl::IsNotFound(status) && !early_status.ok())) << step << ": " << status;
+    EXPECT_EQ(find_calls(call.id()).size(), status.ok() ? 1 : 0) << step;
+    keep_codes.insert({early_status.code(), status.code()});
+  }
+  EXPECT_THAT(keep_codes, ::testing::UnorderedElementsAre(absl::StatusCode::kOk, absl::StatusCode::kNotFound,
+                                                          absl::StatusCode::kUnavailable));
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, FailedDeletionTest, ::testing::Bool());
+
+TEST_F(KeptCallDeletionTest, ReplicasRefuseTombstonesAfterTheirDeadline) {
+  IndexClient& index = get_roles("index2").get_index_client();
+  const Status status = get_node("index2").run_task(index.delete_call(find_calls("first").at(0), cluster->get_time() - 1));
+  EXPECT_TRUE(absl::IsUnavailable(status));
+  EXPECT_EQ(find_calls("first").size(), 1);
 }
 
 TEST_F(KeptCallDeletionTest, KeepOfACallThatWasJustDeletedFailsAndLeavesNoChunk) {

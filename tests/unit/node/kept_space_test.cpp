@@ -46,7 +46,7 @@ TEST_F(KeptSpaceTest, FailedKeepFreesTheBlocksThatItCopied) {
   SimulatedNode& node = get_node(get_api_node());
   NodeRoles& roles = get_roles(get_api_node());
   const size_t previous_count = count_chunks();
-  ASSERT_FALSE(node.run_task(copy_and_keep_call(node.get_context().loop, roles.get_index_client(),
+  ASSERT_FALSE(node.run_task(copy_and_keep_call(node.get_context(), roles.get_index_client(),
                                                 roles.get_store_client(), call))
                    .ok());
   ASSERT_GT(count_chunks(), previous_count);
