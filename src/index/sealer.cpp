@@ -16,6 +16,9 @@ constexpr Duration kRetryDelay = 2 * kSecond;
 constexpr Duration kMaxRetryDelay = 30 * kSecond;
 constexpr Duration kKeepRetryDelay = 10 * kSecond;
 constexpr Duration kErasureRetryDelay = 10 * kSecond;
+// An erasure waits this long for a node that has had no SIP. It matters only if its first INVITE has the
+// identifiers of the deleted call.
+constexpr Duration kMediaNodeTimeout = 15 * kMinute;
 // The coverage of this time shows what a sniffer carried before a long outage.
 constexpr Duration kMaxTrafficAge = 30 * kDay;
 // Below kTailDuration, so that a call that ends directly after one check is checked again in time.
@@ -101,10 +104,10 @@ Task<> Sealer::update_complete_time() {
     const CoverageTable& table = coverage->timelines.get_table(context_.clock.get_timeline());
     Timestamp time = now;
     for (const std::string& node : sniffers) {
-      // A node that gets no SIP cannot have the INVITE of a later call.
       const CoverageHistory* history = find_history(*coverage, node);
-      if (history && find_traffic(*history) == pb::Coverage::MEDIA) continue;
-      time = std::min(time, CallCoverage(table, node, kMaxTimestamp, kAllShards).get_published_until());
+      const bool has_only_media = history && find_traffic(*history) == pb::Coverage::MEDIA;
+      time = std::min(time, std::max(CallCoverage(table, node, kMaxTimestamp, kAllShards).get_published_until(),
+                                     has_only_media ? now - kMediaNodeTimeout : 0));
     }
     // A node can get an INVITE this much later than the traffic that it caused, as a HEP copy or a
     // retransmission.

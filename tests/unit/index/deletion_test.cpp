@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "index/quorum_client.h"
 #include "index/row.h"
 #include "index/rpc_methods.h"
@@ -294,7 +296,7 @@ TEST_F(LateLegDeletionTest, ErasureWaitsForAnUnreachableSniffer) {
   EXPECT_FALSE(has_record("index1", leg));
 }
 
-TEST_F(LateLegDeletionTest, ErasureDoesNotWaitForANodeThatCarriesOnlyMedia) {
+TEST_F(LateLegDeletionTest, ErasureStopsWaitingForNodesThatCarryOnlyMedia) {
   publish_calls("earlier", 1);
   cluster->run_for(10 * kSecond);
   get_node("relay").lose_power();
@@ -313,8 +315,32 @@ TEST_F(LateLegDeletionTest, ErasureDoesNotWaitForANodeThatCarriesOnlyMedia) {
   cluster->run_for(10 * kSecond);
   const TestLeg child = make_leg("child");
   publish_child(child, leg);
-  cluster->run_for(kMinute);
+  cluster->run_for(16 * kMinute);
   EXPECT_FALSE(has_record("index1", child));
+}
+
+TEST_F(LateLegDeletionTest, KnownIssueErasureWaitsForASignalingNodeThatIsDown) {
+  get_publisher("relay").publish_record(make_leg("other").make_state("relay"));
+  cluster->run_for(10 * kSecond);
+  get_node("relay").lose_power();
+  const TestLeg child = make_leg("child");
+  publish_child(child, leg);
+  cluster->run_for(16 * kMinute);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_record("index1", child)), "has_record");
+}
+
+TEST_F(LateLegDeletionTest, KnownIssueLaterCallIsErasedIfItsInviteIsTheFirstOfAMediaNodeThatIsCutOff) {
+  cluster->set_node_isolated("relay", true);
+  cluster->run_for(10 * kSecond);
+  const TestLeg later = make_leg(leg.call_id);
+  get_publisher("relay").publish_record(later.make_state("relay", later.start + kSecond));
+  cluster->run_for(kSecond);
+  publish_child(make_leg("child"), later);
+  cluster->run_for(16 * kMinute);
+  cluster->set_node_isolated("relay", false);
+  cluster->run_for(kMinute);
+  const size_t call_count = find_calls("child").value().size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call_count, 1u), "call_count");
 }
 
 TEST_F(LateLegDeletionTest, ChildOfALaterCallWithTheDeletedLegIdIsNotErased) {
