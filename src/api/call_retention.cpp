@@ -6,8 +6,8 @@
 #include "cluster/deleted_blocks.h"
 #include "index/call_keeper.h"
 #include "index/tombstone_check.h"
-#include "runtime/synchronization.h"
 #include "records/conversions.h"
+#include "runtime/synchronization.h"
 
 namespace callcap {
 namespace {
@@ -106,8 +106,8 @@ Task<Status> copy_and_keep_call(NodeContext& context, IndexClient& index, StoreC
                                 pb::Manifest manifest) {
   std::vector<pb::Record> records(manifest.fragments().begin(), manifest.fragments().end());
   std::erase_if(records, [](const pb::Record& record) { return record.fragment().is_kept(); });
-  Status status =
-      to_unavailable(co_await copy_blocks(context.loop, records, std::bind_front(&StoreClient::keep_block, &store)));
+  Status status = to_unavailable(
+      co_await copy_blocks(context.loop, records, std::bind_front(&StoreClient::keep_block, &store)));
   if (status.ok()) {
     CO_RETURN_IF_ERROR(to_unavailable(co_await index.keep_call(manifest, records)));
     const StatusOr<bool> is_kept = co_await confirm_keep(context, index, manifest.id());
@@ -124,10 +124,10 @@ Task<Status> copy_and_keep_call(NodeContext& context, IndexClient& index, StoreC
 Task<Status> delete_unkept_call(NodeContext& context, IndexClient& index, pb::Manifest manifest) {
   const Timestamp deadline = context.clock.get_time() + kDeletionTimeout;
   const CatalogEntry intent{.key = fmt::format("{}{:016x}", make_intent_prefix(manifest.legs(0).id()),
-                                         context.loop.generate_random()),
-                      .version = static_cast<uint64_t>(deadline),
-                      .value = manifest.id(),
-                      .expires_at = context.clock.get_time() + context.retention};
+                                               context.loop.generate_random()),
+                            .version = static_cast<uint64_t>(deadline),
+                            .value = manifest.id(),
+                            .expires_at = context.clock.get_time() + context.retention};
   Status status = to_unavailable(co_await index.put_entry(intent));
   if (status.ok()) status = co_await check_call_is_unkept(index, manifest.id());
   // The intent then stays, because the tombstones of a failed deletion can be on one replica.

@@ -74,7 +74,8 @@ class IndexClient : public Catalog {
   // expire.
   virtual Task<Status> keep_call(pb::Manifest manifest, std::vector<pb::Record> kept_fragments) = 0;
   // Erases the call's records, and with them the keys of its blocks and of the withheld packets that may be
-  // its own. If `deadline` is not 0, no replica takes the call's tombstones from this request after that time.
+  // its own. If `deadline` is not 0, no replica takes the call's tombstones from this request after that
+  // time.
   virtual Task<Status> delete_call(pb::Manifest manifest, Timestamp deadline = 0) = 0;
 };
 

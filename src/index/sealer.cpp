@@ -106,8 +106,9 @@ Task<> Sealer::update_complete_time() {
     for (const std::string& node : sniffers) {
       const CoverageHistory* history = find_history(*coverage, node);
       const bool has_only_media = history && find_traffic(*history) == pb::Coverage::MEDIA;
-      time = std::min(time, std::max(CallCoverage(table, node, kMaxTimestamp, kAllShards).get_published_until(),
-                                     has_only_media ? now - kMediaNodeTimeout : 0));
+      time =
+          std::min(time, std::max(CallCoverage(table, node, kMaxTimestamp, kAllShards).get_published_until(),
+                                  has_only_media ? now - kMediaNodeTimeout : 0));
     }
     // A node can get an INVITE this much later than the traffic that it caused, as a HEP copy or a
     // retransmission.

@@ -12,7 +12,8 @@ Task<StatusOr<pb::ReadRowsResponse>> read_after_queued_writes(NodeContext& conte
                                                               pb::ReadRowsRequest request, ShardMask shards) {
   pb::WriteRowsRequest empty_write;
   empty_write.add_batches();
-  CO_RETURN_IF_ERROR((co_await context.peers.call_rpc(node, kWriteRows, empty_write, kIndexRpcTimeout)).status());
+  CO_RETURN_IF_ERROR(
+      (co_await context.peers.call_rpc(node, kWriteRows, empty_write, kIndexRpcTimeout)).status());
   CO_ASSIGN_OR_RETURN(pb::ReadRowsResponse response,
                       co_await context.peers.call_rpc(node, kReadRows, request, kIndexRpcTimeout));
   if (shards & ~response.state().current_shards()) co_return absl::UnavailableError(node + ": catching up");
@@ -37,7 +38,8 @@ Task<Status> spread_tombstones(NodeContext& context, std::vector<LegId> legs) {
   }
   std::vector<pb::Row> tombstones;
   Status status;
-  for (const StatusOr<pb::ReadRowsResponse>& response : co_await wait_for_all(context.loop, std::move(reads))) {
+  for (const StatusOr<pb::ReadRowsResponse>& response :
+       co_await wait_for_all(context.loop, std::move(reads))) {
     status.Update(response.status());
     if (!response.ok()) continue;
     for (const pb::Row& row : response->rows()) {

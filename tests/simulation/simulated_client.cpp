@@ -31,8 +31,7 @@ Task<StatusOr<std::string>> handle_fetch(NodeContext& context, NodeRoles& roles,
 }
 
 Task<Status> handle_keep(NodeContext& context, NodeRoles& roles, pb::Manifest manifest) {
-  return copy_and_keep_call(context, roles.get_index_client(), roles.get_store_client(),
-                            std::move(manifest));
+  return copy_and_keep_call(context, roles.get_index_client(), roles.get_store_client(), std::move(manifest));
 }
 
 Task<StatusOr<DeletionRemainder>> handle_deletion(NodeContext& /*context*/, NodeRoles& roles,

@@ -111,7 +111,8 @@ TEST_P(FailedDeletionTest, LaterKeepEitherSucceedsForGoodOrFindsTheCallDeleted) 
     cluster->run_for(kMinute);
     const pb::Manifest call = find_calls("call" + std::to_string(step)).at(0);
     Status deletion_status;
-    deleting_node.get_context().loop.spawn_task(store_result(delete_after("index2", call, 0), deletion_status));
+    deleting_node.get_context().loop.spawn_task(
+        store_result(delete_after("index2", call, 0), deletion_status));
     cluster->run_for(deletion_duration * step / kStepCount);
     deleting_node.set_paused(GetParam());
     cluster->set_node_isolated("index2", !GetParam());
@@ -137,7 +138,8 @@ INSTANTIATE_TEST_SUITE_P(Faults, FailedDeletionTest, ::testing::Bool());
 
 TEST_F(KeptCallDeletionTest, ReplicasRefuseTombstonesAfterTheirDeadline) {
   IndexClient& index = get_roles("index2").get_index_client();
-  const Status status = get_node("index2").run_task(index.delete_call(find_calls("first").at(0), cluster->get_time() - 1));
+  const Status status =
+      get_node("index2").run_task(index.delete_call(find_calls("first").at(0), cluster->get_time() - 1));
   EXPECT_TRUE(absl::IsUnavailable(status));
   EXPECT_EQ(find_calls("first").size(), 1);
 }
