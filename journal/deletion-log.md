@@ -38,10 +38,17 @@ That costs a deletion one more round trip. A MAC with a secret on each index dis
 been kept, or the retention raised. The log is now read from its files, with only a hash per entry in memory, and holds 1 GiB. Two logs almost never have equal digests during a
 large erasure, so a restarted node would have read each other log in full. Digests per day limit that to the current day. Only the [observers](fixed-witnesses.md) and index nodes have the log.
 
-**A restore after the retention of a later keep.** The log has the copies' locations, with their keys encrypted by the original keys. I first let the logged copy take precedence,
-but it does not exist if the store nodes were rolled back too, so it is used only if the original is gone or has less content. The test for old disks showed a second loss: a replica
+**A restore after the retention of a later keep.** The log has the copies' locations, with their keys encrypted by the original keys. The logged copy does not exist if the store nodes
+were rolled back too, so it is used only if the original is gone or has less content. Old disks had a second loss: a replica
 that waited for its peers expired the call's rows before it had the keep record. It now expires nothing until it has caught up, for up to an hour.
 
 **The horizon of a new index.** Empty index nodes with a shorter retention saved their horizon as soon as they had any call, and returning replicas adopted it. Carrying the
 longest cached retention in the registrations was rejected, because the operator could never lower it again. A replica now saves a horizon only once one of its calls has expired. The earlier
 nodes must therefore stay unregistered for the whole shorter retention.
+
+**Replicas that start cut off.** A replica asked for the logs once, at its start, and took the failures as final. The test of a late rollback failed for some random sequences, which showed that. It now asks again
+whenever it first reaches a peer. Asking once the shard had been compared was tried first, and delayed a restart beside a dead peer by a second.
+
+**Erasure of late records** waited for every sniffer, because any may hold the INVITE of a later call with the same identifiers. Skipping the nodes that carry only media made
+`ChildOfALaterCallWithTheDeletedLegIdIsNotErased` fail: such a node can get its first INVITE while it is cut off. They are now awaited for 15 minutes. A node with SIP is awaited until it
+returns or is decommissioned, because hidden records can wait and erased ones cannot return.

@@ -57,7 +57,7 @@ export class SearchResultList {
   async loadNextPage() {
     const hash = location.hash;
     const parameters = {time_zone: TIME_ZONE, ...Object.fromEntries(this.query), ...this.timeRange, page_token: this.pageToken};
-    /** @type {{headers: Headers, json: SearchResults & {missing?: {shards: number[], message: string}}}} */
+    /** @type {{headers: Headers, json: SearchResults}} */
     const {headers, json: page} = await requestResource(`calls?${new URLSearchParams(parameters)}`);
     this.calls.push(...page.calls);
     this.pageToken = page.next_page_token ?? '';

@@ -124,6 +124,7 @@ interface CallSummary {
 interface SearchResults {
   calls: CallSummary[];
   next_page_token: string | null;
+  missing?: {shards: number[], message: string};
 }
 
 interface SiteStatus {
