@@ -5,13 +5,13 @@ One earlier disk did the same once a second replica was replaced by an empty one
 
 **Cause.** A replica that had compared its rows with both peers counted, and only an empty or salvaged disk was taken for damaged. The witnesses were asked only beside a dead peer.
 
-**Fix.** If two replicas of a shard have not caught up, each asks all nodes for their write marks before it counts. A mark between a replica's own and the time at which
+**Fix.** If two replicas of a shard have not caught up, each asks the observers and index nodes for their write marks before it counts. A mark between a replica's own and the time at which
 that was read proves an earlier disk, which then counts as damaged. A node that does not answer is asked until it does. It keeps the last mark from before its absence,
 because the replica's new marks would hide that.
 
 **Test.** `ReplacedDiskTest`, with the witnesses up and down.
 
-**Cost.** When two index nodes restart together, one request to each node, and 1 s if one is down.
+**Cost.** When two index nodes restart together, one request to each of those nodes, and 1 s if one is down.
 
 **Deletions** and revocations since the copies come back from the [deletion log](../deletion-log.md).
 
