@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/retry_interval.h"
+
 namespace callcap {
 namespace {
 
@@ -80,7 +82,11 @@ Task<Status> Peers::send_probe(std::string node) {
 }
 
 Task<> Peers::probe_node(std::string node, uint64_t suspicion_id) {
-  for (Duration interval = kMinProbeInterval;; interval = std::min(2 * interval, kMaxProbeInterval)) {
+  const pb::NodeInfo* info = membership_.get_view()->find_node(node);
+  // Quorums depend on the few index nodes.
+  const Duration max_interval = std::max(
+      kMaxProbeInterval, info && info->is_index() ? 0 : get_idle_retry_interval(*membership_.get_view()));
+  for (Duration interval = kMinProbeInterval;; interval = std::min(2 * interval, max_interval)) {
     co_await sleep_for(loop_, interval);
     const auto suspicion = suspected_nodes_.find(node);
     if (suspicion == suspected_nodes_.end() || suspicion->second != suspicion_id) co_return;

@@ -5,6 +5,7 @@
 
 #include "base/directory_name.h"
 #include "base/range_set.h"
+#include "cluster/retry_interval.h"
 #include "records/conversions.h"
 #include "sniffer/rpc_methods.h"
 
@@ -25,9 +26,14 @@ bool has_only_watermark(const pb::PeerDeliveryRequest& request) {
          request.updates(0).media().empty();
 }
 
-bool has_items(const pb::PeerUpdate& update) {
+// True if the receiver's verdicts can depend on an item of `update`.
+bool has_evidence(const pb::PeerUpdate& update) {
   return !update.signaling().empty() || !update.media().empty() || !update.address_claims().empty() ||
-         !update.unbound_streams().empty() || !update.resumed_addresses().empty();
+         !update.resumed_addresses().empty();
+}
+
+bool has_items(const pb::PeerUpdate& update) {
+  return has_evidence(update) || !update.unbound_streams().empty();
 }
 
 // Makes `next` state everything that the update before it does, which has no items.
@@ -74,7 +80,13 @@ void PeerOutbox::send_updates(std::vector<pb::QueuedPeerUpdate> updates) {
   std::vector<Channel*> changed_channels;
   for (pb::QueuedPeerUpdate& update : updates) {
     auto& [destination, channel] = *channels_.try_emplace(update.destination()).first;
-    if (channel.updates.empty()) busy_channels_.emplace(destination, &channel);
+    if (channel.updates.empty()) {
+      busy_channels_.emplace(destination, &channel);
+      channel.is_urgent = channel.is_periodic;
+    }
+    channel.is_periodic = update.update().is_periodic();
+    channel.is_urgent |= channel.is_periodic || has_evidence(update.update());
+    channel.next_idle_retry_time = 0;
     // Otherwise the watermarks of a long partition would displace its bindings.
     if (channel.is_retrying &&
         channel.first_number + channel.updates.size() >
@@ -120,6 +132,9 @@ Task<> PeerOutbox::send_or_retry(Channel& channel) {
   while (true) {
     const bool is_recent = context_.loop.get_monotonic_time() < fast_retry_end;
     co_await sleep_for(context_.loop, is_recent ? kFastRetryDelay : kSlowRetryDelay);
+    const Timestamp now = context_.loop.get_monotonic_time();
+    if (!channel.is_urgent && now < channel.next_idle_retry_time) continue;
+    channel.next_idle_retry_time = now + get_idle_retry_interval(*context_.membership.get_view());
     const Timestamp expiry = context_.clock.get_time() - kMaxPeerUpdateAge;
     while (!channel.updates.empty() && channel.updates.front().queued_at() < expiry) {
       drop_first_update(channel);

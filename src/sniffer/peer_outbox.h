@@ -55,6 +55,10 @@ class PeerOutbox {
     uint64_t direct_end_number = 0;
     uint64_t last_received_number = 0;  // The receiver has the updates up to this one, but not in its log.
     bool is_retrying = false;
+    bool is_periodic = false;  // As the latest update.
+    // The receiver can be waiting for one of the updates without asking, which would add a new one.
+    bool is_urgent = false;
+    Timestamp next_idle_retry_time = 0;  // Monotonic.
   };
 
   void send_unsent(Channel& channel);

@@ -1,4 +1,4 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <numeric>
 
@@ -168,6 +168,38 @@ TEST(PeerOutbox, SenderIsIsolatedWhileAnotherSiteIsCutOffButNotWhileOneNodeIs) {
     send_for_seconds(15);
     EXPECT_EQ(outbox.is_isolated(), is_blocked);
   }
+}
+
+TEST_F(PeerChannelTest, NodeThatIsDownInAFleetIsRetriedRarelyUnlessItAwaitsAnUpdate) {
+  pb::NodeInfo info;
+  while (cluster.get_nodes().size() < 500) {
+    info.set_name("node" + std::to_string(cluster.get_nodes().size()));
+    cluster.add_node(info, [](NodeContext& /*context*/) { return nullptr; });
+  }
+  SimulatedNode& receiver = cluster.get_node("receiver");
+  const auto restart_receiver = [&] {
+    receiver.start_process();
+    inbox = receiver.get_roles<PeerInbox>();
+  };
+  receiver.kill_process();
+  send_watermark();
+  cluster.run_for(kMinute);
+  EXPECT_LT(cluster.get_links().request_counts[kDeliverPeerUpdates.name], 16U);
+  EXPECT_LT(cluster.get_links().request_counts[kProbe.name], 2 * 18U);  // The hub probes too.
+  restart_receiver();
+  send_watermark();
+  cluster.run_for(1300 * kMillisecond);
+  receive_and_commit();
+  EXPECT_THAT(received, testing::Contains(1));
+
+  cluster.run_for(kSecond);
+  receiver.kill_process();
+  send_update();
+  cluster.run_for(kMinute + kSecond);
+  restart_receiver();
+  cluster.run_for(1300 * kMillisecond);
+  receive_and_commit();
+  EXPECT_THAT(received, testing::Contains(2));
 }
 
 TEST_F(PeerChannelTest, WatermarkInAPausedHubDelaysNoBinding) {
