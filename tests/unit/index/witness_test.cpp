@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include "cluster/maintenance.h"
+#include "index/shard_layout.h"
 #include "index/witness_choice.h"
 #include "unit/index/fleet_fixture.h"
 
@@ -81,6 +83,28 @@ TEST_F(FixedWitnessTest, WitnessesThatFailTogetherAreReplacedWhileAllPeersAnswer
   cluster->run_for(30 * kSecond);
   get_node("index1").lose_power();
   EXPECT_EQ(run_task(get_client().put_entry({"key", 1, "value"})), absl::OkStatus());
+}
+
+TEST_F(FixedWitnessTest, NodeInMaintenanceIsReplacedAsAWitnessButNotAsAReplica) {
+  start_fleet(kIdleNodeCount, 4);
+  std::vector<std::string> names = list_idle_witnesses("index2");
+  names.emplace_back("index1");
+  pb::MaintenanceWindow window;
+  window.mutable_range()->set_start(cluster->get_time());
+  window.mutable_range()->set_end(cluster->get_time() + kHour);
+  Membership& membership = cluster->get_membership();
+  for (const std::string& name : names) {
+    const pb::MaintenanceSchedule schedule = replace_maintenance_window(
+        membership.get_view()->get_state().maintenance(), name, window, cluster->get_time());
+    ASSERT_TRUE(run_task(membership.update_maintenance(schedule)).ok());
+  }
+  cluster->run_for(6 * kSecond);
+  for (const std::string& name : names) get_node(name).lose_power();
+  for (int index = 0; index < 10; ++index)
+    EXPECT_EQ(run_task(get_client().put_entry({std::to_string(index), 1, "value"})), absl::OkStatus());
+  cluster->run_for(11 * kMinute);
+  EXPECT_EQ(std::popcount(ShardLayoutCache(membership).get_layout()->get_shards("index1")), 48);
+  EXPECT_THAT(get_status("index2").alerts(), IsEmpty());
 }
 
 TEST_F(FixedWitnessTest, WriteWithoutAThirdReplicaAndWithoutWitnessesNamesThem) {
