@@ -27,6 +27,8 @@ void interleave_nodes(std::vector<const pb::NodeInfo*>& nodes, uint64_t seed,
   if (last_node) domain_turns[get_domain(*last_node)] = 1;
   std::map<std::string_view, uint64_t> site_turns;
   sort_by_rank([&](const pb::NodeInfo& node) { return hash_text(node.name(), seed); });
+  // The index nodes include the dead peer, beside which a replica needs its witnesses.
+  sort_by_rank([](const pb::NodeInfo& node) { return node.is_index(); });
   sort_by_rank([&](const pb::NodeInfo& node) { return domain_turns[get_domain(node)]++; });
   sort_by_rank([&](const pb::NodeInfo& node) { return site_turns[node.site()]++; });
 }
