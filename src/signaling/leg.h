@@ -488,7 +488,8 @@ struct Leg : LegParties,
             last_media_time, last_sdp_time, sdp_message_hashes, has_srtp_keys, has_sip, is_entry,
             is_originated, is_transit, is_start_missed, is_setup_divided, sip_addresses, previous_calls,
             first_tag_hash, has_accepted_request, subscription_end, is_off_route, route_node, route_hop,
-            caller_node, copy_evidence, received_route_hash, has_missed_invite, first_message, callee_tag_hashes, transaction_keys, is_started_by_offer, replaces_open_session);
+            caller_node, copy_evidence, received_route_hash, has_missed_invite, first_message,
+            callee_tag_hashes, transaction_keys, is_started_by_offer, replaces_open_session);
   }
 };
 

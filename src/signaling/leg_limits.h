@@ -24,7 +24,7 @@ inline constexpr size_t kMaxAliasCount = 256;
 inline constexpr size_t kMaxOtherNumberCount = kMaxAttemptCount;
 inline constexpr size_t kMaxSdpMessageCount = 8;
 inline constexpr size_t kMaxMessageKeyCount = 256;
-inline constexpr size_t kMaxIdentifierCount = 32;     // Of callee tags, and of transaction keys.
+inline constexpr size_t kMaxIdentifierCount = 32;  // Of callee tags, and of transaction keys.
 inline constexpr size_t kMaxPreviousCallCount = 16;
 // Beyond kMaxPreviousCallCount, a call is kept only while its retransmissions can arrive.
 inline constexpr size_t kMaxRecentCallCount = 1024;

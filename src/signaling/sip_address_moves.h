@@ -7,7 +7,6 @@ namespace callcap::signaling {
 // Notes that `end` is a SIP hop of `leg`, or the controller of its relay session.
 void add_sip_address(TrackerState& state, Leg& leg, const HopEnd& end);
 
-
 // True if this node's SIP address has moved since the start of `leg`.
 bool has_address_moved(const TrackerState& state, const Leg& leg);
 // True if the address at which `leg` arrived has since left this node, which may hide the end of the leg.
