@@ -5,6 +5,29 @@
 #include "records/conversions.h"
 
 namespace callcap {
+namespace {
+
+// True if `node` has had only SIP of the call, and has published the end of each of its legs.
+bool has_finished_signaling(const Call& call, const std::string& node) {
+  const auto is_media_node = [&](const pb::Record* record) {
+    return record->has_expectation()
+               ? record->expectation().binding_key() != 0 && record->expectation().expected_node() == node
+               : record->node() == node &&
+                     (record->has_receipt() || record->fragment().has_last_media_offset());
+  };
+  bool has_state = false;
+  for (const CallLeg& leg : call.legs) {
+    if (std::ranges::any_of(leg.records, is_media_node)) return false;
+    for (const pb::Record* record : leg.states) {
+      if (record->node() != node) continue;
+      if (record->leg_state().end() == 0) return false;
+      has_state = true;
+    }
+  }
+  return has_state;
+}
+
+}  // namespace
 
 Timestamp find_unstored_progress(const Call& call, const CallEnd& end, const CoverageTable& coverage) {
   // Packets in this range decide whether the call continued after `end`.
@@ -13,7 +36,9 @@ Timestamp find_unstored_progress(const Call& call, const CallEnd& end, const Cov
   std::map<std::string, TimeRange> unstored_ranges;
   for (const std::string& node : nodes) {
     const auto history = coverage.find(node);
-    if (history == coverage.end()) continue;
+    if (history == coverage.end() || history->second.unstored_ranges.is_empty() ||
+        has_finished_signaling(call, node))
+      continue;
     for (const TimeRange& range : history->second.unstored_ranges.get_ranges()) {
       if (range.overlaps(tail) && !CallCoverage(coverage, node, kMaxTimestamp, call.get_shards())
                                        .get_published_ranges()

@@ -98,6 +98,7 @@ def test_call_without_end_or_media_is_sealed_after_4_hours():
 @pytest.mark.parametrize("seed, arguments", [
     pytest.param(700481, [DIFFICULT_CALLS, "--sniffer-faults"], id="rtcp_after_unattributed_rtp"),
     pytest.param(700370, [ALL_FEATURES, "--fault-count", "0"], id="stale_rtcp_on_rtcp_attribute_port"),
+    pytest.param(3, [DIFFICULT_CALLS, "--sniffer-faults"], id="unstored_sip_of_an_ended_leg"),
     pytest.param(700100, [ALL_FEATURES, "--sniffer-faults"], id="lookup_of_changing_call"),
 ])
 def test_promises_hold_for_seed(seed, arguments):
