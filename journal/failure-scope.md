@@ -44,5 +44,9 @@ In the simulation, with 20 sniffers and about 1,300 calls per run:
 | Idle gateway down, all features | Not measured; 4.4% live in 0.4.0 | 0 of 907 |
 | Proxy down, all features | Not measured | 17 of 741 |
 
+With failed calls added to the second row's mix, three more of 1,012 were affected. Two had causes that are now removed: a short stream after a call's end counted as unexplained, and an
+unexplained stream from a NAT gave a gap to every unanswered offer from that NAT, although a silent proxy explained it. The third is the previous call on the port of a call
+that the outage made ambiguous.
+
 The last row misses the limit of 0.1%. In that mix 80% of the calls take a port that has just been released, and a quarter have no visible relay control, so the dead
 proxy's calls do follow others on their ports. Those 17 calls were not traced.

@@ -13,10 +13,12 @@ void update_failure_scope(EvidenceCoverage& coverage, const StreamHistory& strea
   };
   FailureScope& scope = coverage.get_scope();
   if (!evaluation.verdict.is_attributed()) {
-    // Early media can precede its SDP.
-    if (now >= stream.ranges[range_index].start + kAnswerWindow && std::ranges::none_of(matches, is_holder) &&
+    const Timestamp start = stream.ranges[range_index].start;
+    const Timestamp end = stream.get_last_packet_time(range_index);
+    // Early media can precede its SDP, and a short stream can be the last of an ended call.
+    if ((matches.empty() ? now : end) >= start + kAnswerWindow && std::ranges::none_of(matches, is_holder) &&
         evaluation.verdict.get_kind() != Verdict::Kind::kForeign)
-      scope.add_unexplained_stream(stream.get_last_packet_time(range_index));
+      scope.add_unexplained_stream(end);
     return;
   }
   const auto holder = std::ranges::find_if(matches, is_holder);

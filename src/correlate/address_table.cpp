@@ -179,7 +179,7 @@ void AddressTable::announce_claim(const IpAddress& address, AddressOwner owner, 
 
 std::optional<pb::PeerUpdate> AddressTable::examine_streams(const StreamTable& streams,
                                                             const BindingTable& bindings, Tracker& tracker,
-                                                            Timestamp now) {
+                                                            Timestamp now, bool has_silent_proxy) {
   if (first_time_ == 0) first_time_ = now;
   // Without a topology, the node stands in for every host.
   if (registered_.get_sites().empty()) return std::nullopt;
@@ -230,6 +230,7 @@ std::optional<pb::PeerUpdate> AddressTable::examine_streams(const StreamTable& s
   }
   add_probes(unbound, now, update);
   std::ranges::move(streams_on_released_ports, std::back_inserter(unbound));
+  for (UnboundStream& stream : unbound) stream.has_silent_proxy = has_silent_proxy;
   discover_addresses(std::move(unbound), tracker, now, update);
   return update.ByteSizeLong() > 0 ? std::optional(std::move(update)) : std::nullopt;
 }

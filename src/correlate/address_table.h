@@ -23,7 +23,7 @@ class AddressTable {
   // Call it every second. Returns the claims and unbound streams to send to all other nodes, if there are
   // any.
   std::optional<pb::PeerUpdate> examine_streams(const StreamTable& streams, const BindingTable& bindings,
-                                                Tracker& tracker, Timestamp now);
+                                                Tracker& tracker, Timestamp now, bool has_silent_proxy);
 
   // The RTP streams that this node has been sending without any binding, at the latest count.
   uint64_t get_unbound_stream_count() const { return unbound_stream_count_; }

@@ -16,6 +16,8 @@
 namespace callcap {
 namespace {
 
+// A running proxy sends a watermark every second.
+constexpr Duration kMaxWatermarkAge = 3 * kSecond;
 // After this much time without input, only the last ticks before the next input have an effect.
 constexpr Duration kMaxIdleTickTime = 30 * kSecond;
 // Media without a binding may use this share of each limit.
@@ -98,7 +100,8 @@ void EngineCore::update_topology() {
 
 void EngineCore::claim_addresses() {
   if (const auto update =
-          addresses_.examine_streams(state_.streams, state_.bindings, *tracker_, state_.now)) {
+          addresses_.examine_streams(state_.streams, state_.bindings, *tracker_, state_.now,
+                                     state_.coverage.has_silent_source(state_.now - kMaxWatermarkAge))) {
     for (const auto& [node, site] : get_registered_topology().get_sites()) {
       if (node != state_.options.node) state_.peer_updates[node].MergeFrom(*update);
     }

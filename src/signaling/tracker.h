@@ -48,6 +48,8 @@ struct UnboundStream {
   Timestamp start = 0;
   LegId port_holder;               // See pb::UnboundStream.
   bool has_ended_binding = false;  // Another call has just had the port. Only for streams of this node.
+  bool has_silent_proxy =
+      false;  // Its binding may be missing for that reason. Only for streams of this node.
 
   void serialize(auto& archive) { archive(node, local, remote, start, port_holder); }
 };

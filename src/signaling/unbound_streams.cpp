@@ -82,7 +82,8 @@ std::vector<DiscoveredAddress> match_unbound_streams(TrackerState& state,
     if (stream->port_holder != LegId{}) continue;
     if (!stream->has_ended_binding)
       streams_by_port_and_host[{stream->local.port, stream->remote.address}].push_back(stream);
-    if (stream->node == state.options.node) local_streams_by_host[stream->remote.address].push_back(stream);
+    if (stream->node == state.options.node && !stream->has_silent_proxy)
+      local_streams_by_host[stream->remote.address].push_back(stream);
   }
   for (const UnboundStream& stream : streams) {
     if (stream.port_holder != LegId{}) second_streams_by_source[stream.remote].push_back(&stream);

@@ -31,8 +31,7 @@ def make_plan(fault_name, scenario=SCENARIO):
     return {"scenario": scenario, "index_node_count": 3, "faults": FAULTS[fault_name]}
 
 
-@pytest.mark.parametrize("fault_name", ["idle_gateway", "rotation", pytest.param(
-    "proxy", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.3% have a gap"))])
+@pytest.mark.parametrize("fault_name", FAULTS)
 def test_fault_leaves_the_calls_of_other_nodes_unaffected(fault_name, tmp_path):
     path = tmp_path / "plan.json"
     path.write_text(json.dumps(make_plan(fault_name)))
