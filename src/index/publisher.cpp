@@ -152,6 +152,7 @@ class QuorumPublisher : public Publisher {
       clock_offset_ = coverage.clock_offset();
     coverage.set_clock_offset(*clock_offset_);
     coverage.set_sip_role(sip_role_);
+    traffic_ = std::max(traffic_, coverage.traffic());
     coverage.set_traffic(traffic_);
     const uint64_t sequence =
         state_->queue.add_coverage(std::move(coverage), state_->context.loop.get_monotonic_time());

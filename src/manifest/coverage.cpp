@@ -5,7 +5,6 @@
 #include "base/range_algebra.h"
 #include "manifest/timeouts.h"
 #include "records/conversions.h"
-#include "records/unanswered_queries.h"
 
 namespace callcap {
 namespace {
@@ -198,7 +197,7 @@ RangeSet CallCoverage::get_release_ranges() const {
   std::vector<TimeRange> ranges;
   for (const pb::Coverage* entry : entries_) {
     for (const pb::Loss& loss : entry->losses()) {
-      if (loss.address_owner() == node_ && loss.reason() != kUnansweredQueryReason)
+      if (loss.address_owner() == node_ && has_reason(loss, GapReason::kAddressMoved))
         ranges.push_back(from_proto(loss.range()));
     }
   }

@@ -111,9 +111,10 @@ void add_unanswered_queries(const CoverageTable& table, const pb::Manifest& mani
       }
     }
     if (ranges.is_empty()) continue;
-    append_gaps(gaps, node, ranges.get_intersection(window) - get_gap_ranges(manifest, node),
-                kUnansweredQueryReason,
-                fmt::format("{} was cut off, and had HEP reports or TURN data of an unknown call", node));
+    append_gaps(
+        gaps, node, ranges.get_intersection(window) - get_gap_ranges(manifest, node), kUnansweredQueryReason,
+        fmt::format("{} could not reach a sniffer, and had HEP reports or TURN data of an unknown call",
+                    node));
   }
 }
 

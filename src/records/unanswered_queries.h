@@ -2,12 +2,15 @@
 
 #include "base/time.h"
 
+// A node asks others for the call of its HEP reports and TURN data. These are the reasons of a Loss whose
+// `address_owner` is its own node, so that it is no loss of capture.
 namespace callcap {
 
-// The reason of a Loss whose `address_owner` is its own node, so that it is no loss of capture. The node was
-// isolated, and had packets whose call only another node can know.
+// No node has named the call. The sniffer publishes it unless all its queries were delivered.
 inline constexpr char kUnansweredQueryReason[] = "unanswered_query";
-// These packets precede the range of that Loss by up to this time.
+// The packets precede the range of that Loss by up to this time.
 inline constexpr Duration kMaxUnansweredPacketAge = 45 * kSecond;
+// Another node has named the call. It is never published, and only sets Coverage.traffic.
+inline constexpr char kAnsweredQueryReason[] = "answered_query";
 
 }  // namespace callcap

@@ -77,7 +77,7 @@ void CallLookup::remove_oldest_lookup() {
   auto& [id, lookup] = *lookups_.begin();
   if (!lookup.is_resolved) {
     channels_.report_lost_messages(id.keys, get_packet_range(id.start));
-    report_unanswered_query(state_);
+    report_query(state_, kUnansweredQueryReason);
   }
   take_packets(lookup);
   lookups_.erase(lookups_.begin());
@@ -194,6 +194,7 @@ void CallLookup::resolve_lookup(const LookupId& id, Lookup& lookup) {
   }
   if (legs.empty()) return;
   lookup.is_resolved = true;
+  if (!lookup.legs.empty()) report_query(state_, kAnsweredQueryReason);
   std::vector<HeldPacket> packets = take_packets(lookup);
   MessageOwner owner = make_owner(legs.front());
   const bool is_ambiguous =

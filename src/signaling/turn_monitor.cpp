@@ -144,7 +144,7 @@ void TurnMonitor::send_unexplained_traffic() {
   Endpoint previous;
   for (const auto& [key, traffic] : traffic_) {
     if (key.node != kThisNode || traffic.has_leg) continue;
-    report_unanswered_query(state_);
+    report_query(state_, kUnansweredQueryReason);
     if (traffic.range.end <= next_report_time_ - kReportInterval) continue;
     start = std::min(start, std::max(traffic.range.start, next_report_time_ - kReportInterval));
     if (std::exchange(previous, key.relayed) != key.relayed)

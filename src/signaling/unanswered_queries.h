@@ -1,11 +1,12 @@
 #pragma once
 
+#include "records/unanswered_queries.h"
 #include "signaling/tracker_state.h"
 
 namespace callcap::signaling {
 
-// Call it while no other node has named the call of some packets of the last kMaxUnansweredPacketAge. Reports
-// a loss if this node is isolated, because its queries may then never arrive.
-void report_unanswered_query(TrackerState& state);
+// Reports that this node has packets whose call only another node can name. `reason` is kAnsweredQueryReason
+// or kUnansweredQueryReason.
+void report_query(TrackerState& state, const char* reason);
 
 }  // namespace callcap::signaling

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/time_units.h"
+#include "records/unanswered_queries.h"
 #include "sniffer/log_space.h"
 
 namespace callcap {
@@ -34,6 +35,13 @@ constexpr Duration kReportedPublishLag = 30 * kSecond;
 
 SharedBytes encode_checkpoint(const LogBatch& checkpoint) {
   return encode_batch(checkpoint.metadata, {&checkpoint.payload, 1});
+}
+
+// Only a node that has the call answers a query, so one that was delivered needs no answer.
+void remove_unanswered_queries(pb::Coverage& coverage) {
+  auto& losses = *coverage.mutable_losses();
+  const auto is_query = [](const pb::Loss& loss) { return loss.reason() == kUnansweredQueryReason; };
+  losses.erase(std::remove_if(losses.begin(), losses.end(), is_query), losses.end());
 }
 
 Timestamp get_unread_question_time(const RecoveredLog& log) {
@@ -160,6 +168,8 @@ std::optional<std::string> CaptureLoop::commit_batches(Timestamp now) {
     if (batch.writes.has_durable_copy()) inbox_.commit_updates(std::exchange(unlogged_update_count_, 0));
     for (EmittedFragment& fragment : batch.output.fragments)
       fragment.origin.is_live = fragment.record.has_fragment();
+    if (batch.output.coverage && !outbox_.has_unreachable_peer())
+      remove_unanswered_queries(*batch.output.coverage);
     publisher_.submit_output(std::move(batch.output));
   }
   return position;

@@ -2,6 +2,7 @@
 
 #include "base/range_algebra.h"
 #include "records/conversions.h"
+#include "records/unanswered_queries.h"
 
 namespace callcap {
 namespace {
@@ -110,6 +111,10 @@ std::optional<pb::Coverage> LoggedEngine::take_coverage() {
   for (const pb::Loss& pending : state_.pending_losses()) {
     const TimeRange overlap = intersect_ranges(range, from_proto(pending.range()));
     if (overlap.is_empty()) continue;
+    // Like one with SIP, such a node can have packets of a call whose records do not name it.
+    if (pending.reason() == kAnsweredQueryReason || pending.reason() == kUnansweredQueryReason)
+      coverage.set_traffic(pb::Coverage::SIP);
+    if (pending.reason() == kAnsweredQueryReason) continue;
     pb::Loss& loss = *coverage.add_losses() = pending;
     *loss.mutable_range() = to_proto(overlap);
   }

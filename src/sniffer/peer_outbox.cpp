@@ -208,7 +208,11 @@ void PeerOutbox::drop_first_update(Channel& channel) {
 bool PeerOutbox::is_isolated() const {
   if (sites_.has_unreachable_site()) return true;
   return context_.loop.get_monotonic_time() > last_acknowledgement_time_ + kIsolationTimeout &&
-         std::ranges::any_of(busy_channels_, [](const auto& entry) { return entry.second->is_retrying; });
+         has_unreachable_peer();
+}
+
+bool PeerOutbox::has_unreachable_peer() const {
+  return std::ranges::any_of(busy_channels_, [](const auto& entry) { return entry.second->is_retrying; });
 }
 
 void PeerOutbox::report_status(pb::NodeStatus& status) const {

@@ -41,6 +41,8 @@ class PeerOutbox {
 
   // True if requests fail, and none has been acknowledged for several seconds, or if another site is cut off.
   bool is_isolated() const;
+  // True if the requests to some destination fail.
+  bool has_unreachable_peer() const;
   size_t get_backlog_size() const { return backlog_size_; }
   void report_status(pb::NodeStatus& status) const;
 

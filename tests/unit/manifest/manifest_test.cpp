@@ -587,6 +587,7 @@ TEST_F(ManifestTest, MediaThatStopsOnANodeThatReleasedAnAddressIsAGap) {
   set_traffic("other", pb::Coverage::MEDIA);
   pb::Loss& release = *coverage["relay"].entries.front().add_losses();
   *release.mutable_range() = to_proto(TimeRange{get_time(40), get_time(3640)});
+  release.set_reason("address_moved");
   release.set_address_owner("relay");
   EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
   std::erase_if(records, [](const pb::Record& record) {

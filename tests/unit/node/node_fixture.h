@@ -32,7 +32,8 @@ class NodeFixture : public ::testing::Test {
   }
 
   // Only index nodes serve the API.
-  void add_node(const std::string& name, const std::string& roles, const std::string& failure_domain = "") {
+  void add_node(const std::string& name, const std::string& roles, const std::string& failure_domain = "",
+                const std::string& address = "198.18.0.1") {
     pb::NodeInfo info;
     info.set_name(name);
     info.set_failure_domain(failure_domain);
@@ -41,7 +42,7 @@ class NodeFixture : public ::testing::Test {
     info.set_is_index(roles.ends_with("index"));
     info.set_lacks_api(!info.is_index());
     info.set_capture_log_version(kCaptureLogVersion);
-    if (info.is_sniffer()) info.add_addresses()->set_address("198.18.0.1");
+    if (info.is_sniffer()) info.add_addresses()->set_address(address);
     cluster->add_node(info, [=, this](NodeContext& context) {
       auto process = std::make_shared<Process>();
       RoleResources resources{.sniffer_options = sniffer_options, .is_store = info.is_store()};

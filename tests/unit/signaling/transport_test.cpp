@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <zlib.h>
 
 #include "proto/signaling.pb.h"
@@ -352,34 +351,6 @@ TEST_F(TransportTest, TurnDataWhoseSipIsInABacklogIsInAGap) {
   send_invite(incoming, format_sdp("198.18.0.1:4000"));
   for (int second = 0; second < 4; ++second) advance_time(kSecond);
   EXPECT_THAT(get_gap_reasons("proxy", incoming), ElementsAre("undecoded_traffic"));
-}
-
-// An expected failure; see journal/bugs/report-queries-lost.md.
-TEST_F(TransportTest, TurnDataThatIsReportedAfterItsCallWasRemovedHasNoGap) {
-  send_invite(incoming, format_sdp("198.18.0.1:4000"));
-  const std::string item = format_turn_item(now);
-  send_response(incoming, 486);
-  for (int second = 0; second < 120; ++second) advance_time(kSecond);
-  nodes.at("proxy").tracker->add_peer_item("gateway", item);
-  advance_time(3 * kSecond);
-  const size_t gap_count = get_gap_reasons("proxy", incoming).size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(gap_count, 1u), "gap_count");
-}
-
-// An expected failure; see journal/bugs/report-queries-lost.md.
-TEST_F(TransportTest, HepReportWhoseQueriesAreLostHasNoGap) {
-  const Flow reports = make_flow("198.18.1.2:9060", "198.18.0.9:9060");
-  send_invite(incoming);
-  send_response(incoming, 200);
-  advance_time(5 * kSecond);
-  for (const bool is_partitioned : {false, true}) {
-    delays_peer_items = is_partitioned;
-    send_datagram(reports, encode_copy(kCarrierHop, "{}", incoming.call_id));
-    for (int second = 0; second < 60; ++second) advance_time(kSecond);
-    ASSERT_EQ(count_packets("gateway", incoming), 1u);
-  }
-  const size_t gap_count = get_gap_reasons("gateway", incoming).size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(gap_count, 1u), "gap_count");
 }
 
 TEST_F(TransportTest, IcmpQuoteThatMatchesSeveralCallsGivesEachAGap) {

@@ -17,13 +17,9 @@ class UnansweredQueryTest : public TrackerFixture {
   auto& get_gateway() { return *nodes.at("gateway").tracker; }
 
   // Runs only the gateway for a minute. Returns true if it reports a loss for the packets of the last second.
-  bool is_reported_as_loss(bool is_isolated) {
+  bool is_reported_as_loss() {
     const Timestamp packet_time = now;
-    for (int second = 1; second <= 60; ++second) {
-      // A node takes some seconds to notice its isolation.
-      if (is_isolated && second > 5) get_gateway().report_isolation();
-      get_gateway().advance_time(now + second * kSecond);
-    }
+    for (int second = 1; second <= 60; ++second) get_gateway().advance_time(now + second * kSecond);
     return std::ranges::any_of(get_gateway().get_output().losses, [&](const pb::Loss& loss) {
       return loss.reason() == kUnansweredQueryReason && loss.address_owner() == "gateway" &&
              TimeRange{loss.range().start() - kMaxUnansweredPacketAge, loss.range().end()}.contains(
@@ -49,31 +45,21 @@ class UnansweredQueryTest : public TrackerFixture {
   }
 };
 
-TEST_F(UnansweredQueryTest, HepReportOnAnIsolatedNodeIsALoss) {
+TEST_F(UnansweredQueryTest, HepReportWithoutAnAnswerIsALoss) {
   delays_peer_items = true;
   send_report(incoming.call_id);
-  EXPECT_TRUE(is_reported_as_loss(/*is_isolated=*/true));
+  EXPECT_TRUE(is_reported_as_loss());
 }
 
-TEST_F(UnansweredQueryTest, HepReportOfACallOutsideTheClusterIsNoLoss) {
-  send_report("unknown");
-  EXPECT_FALSE(is_reported_as_loss(/*is_isolated=*/false));
-}
-
-TEST_F(UnansweredQueryTest, AnsweredQueryIsNoLossInALaterIsolation) {
+TEST_F(UnansweredQueryTest, AnsweredQueryIsNoLoss) {
   send_report(incoming.call_id);
   for (int step = 0; step < 6; ++step) advance_time(500 * kMillisecond);
-  EXPECT_FALSE(is_reported_as_loss(/*is_isolated=*/true));
+  EXPECT_FALSE(is_reported_as_loss());
 }
 
-TEST_F(UnansweredQueryTest, TurnDataOnAnIsolatedNodeIsALoss) {
+TEST_F(UnansweredQueryTest, TurnDataWithoutACallIsALoss) {
   send_turn_data();
-  EXPECT_TRUE(is_reported_as_loss(/*is_isolated=*/true));
-}
-
-TEST_F(UnansweredQueryTest, TurnDataOnAConnectedNodeIsNoLoss) {
-  send_turn_data();
-  EXPECT_FALSE(is_reported_as_loss(/*is_isolated=*/false));
+  EXPECT_TRUE(is_reported_as_loss());
 }
 
 }  // namespace
