@@ -21,7 +21,8 @@ a host name (it resolves to gw1, or to an outside host) and for a short address 
 | Widen the rule for rejections to all calls | Not built. With one of 400 sniffers down no call is complete, and `gaps` no longer tells which calls lost packets |
 | Compute the list when sealing | Not built. The sealer would read every sniffer's coverage for every call, and the list changes when a partitioned node returns |
 | Read all coverage after the lookup | Not built. Coverage vouches only for records that are read after it: a node that returns between the two reads is in neither the dump nor the list |
-| Request all coverage within the lookup's own rounds | Chosen. The keys are known from the membership, so a lookup has no additional round, but it reads a row per sniffer and day. That cost is not measured on a large fleet |
+| Request all coverage within the lookup's own rounds | Chosen. The keys are known from the membership, so a lookup has no additional round, but it reads a row per sniffer and day: 35 ms of CPU with 1,000 simulated sniffers of 10 entries each, against 0.3 ms with 2 |
+| The same, and keep a summary of each such read | Chosen too: 1.8 ms. Coverage only grows, so a node that had captured a call's window need not be read again. A window that may still be published needs a summary of the last 2 s, so the first lookup of a day, or of the present, pays the 35 ms |
 
 `sip_role` looked like a sufficient record of what a node can have had, but a gateway that has only rejected calls has none, and it does not tell a relay from an idle
 node. `Coverage.traffic` does. It starts again with each process, so a lookup also reads 30 earlier days for the few nodes that have an outage and no SIP in the call's days.

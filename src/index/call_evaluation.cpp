@@ -84,8 +84,8 @@ Status check_call_rows(const RowSet& legs, const Call& call) {
   return absl::OkStatus();
 }
 
-std::set<std::string> list_coverage_keys(const Call& call, const std::set<std::string>& nodes,
-                                         Timestamp now) {
+// Returns the whole days whose coverage can concern `call`.
+TimeRange find_coverage_days(const Call& call, Timestamp now) {
   Timestamp last_time = 0;
   for (const CallLeg& leg : call.legs) {
     for (const pb::Record* record : leg.records) {
@@ -94,8 +94,14 @@ std::set<std::string> list_coverage_keys(const Call& call, const std::set<std::s
   }
   const int64_t last_day =
       std::min(get_evaluation_time(call, now), last_time + kInactivityTimeout + kTailDuration) / kDay;
+  return {(call.get_start() - kInactivityTimeout) / kDay * kDay, (last_day + 1) * kDay};
+}
+
+std::set<std::string> list_coverage_keys(const Call& call, const std::set<std::string>& nodes,
+                                         Timestamp now) {
+  const TimeRange days = find_coverage_days(call, now);
   std::set<std::string> keys;
-  for (int64_t day = (call.get_start() - kInactivityTimeout) / kDay; day <= last_day; ++day) {
+  for (int64_t day = days.start / kDay; day < days.end / kDay; ++day) {
     for (const std::string& node : nodes) keys.insert(make_coverage_key(day, node));
   }
   return keys;
@@ -231,10 +237,45 @@ void require_coverage(const Call& call, const std::set<std::string>& nodes, cons
   require_coverage_keys(list_coverage_keys(call, nodes, coverage.time), coverage, evaluation);
 }
 
-// A node forgets its traffic when it restarts, so the rows of earlier days may have to show it.
+struct SnifferSelection {
+  std::set<std::string> nodes;
+  bool is_all = false;
+};
+
+// Returns the sniffers that may have an outage around `call`, if that ended by its seal or by `end`.
+SnifferSelection select_sniffers(const Call& call, const CoverageSnapshot& coverage, Timestamp end) {
+  const uint32_t timeline = get_timeline(call);
+  const Timestamp seal_time = find_seal_time(call);
+  const TimeRange window =
+      get_possible_gap_window(call, seal_time == 0 ? 0 : std::max(seal_time, end), coverage.time);
+  for (const auto& summary : std::views::reverse(coverage.outage_summaries)) {
+    if (summary->covers_window(timeline, window, coverage.time))
+      return {summary->list_nodes_with_outages(window)};
+  }
+  SnifferSelection selection{.is_all = true};
+  for (const auto& [node, history] : coverage.timelines.get_table(timeline)) {
+    if (history.membership.end > window.start) selection.nodes.insert(node);
+  }
+  return selection;
+}
+
 void add_possible_gaps(const RowSet& legs, const Call& call, const CoverageSnapshot& coverage,
                        CallEvaluation& evaluation, EvaluatedCall& result) {
-  const CoverageTable& table = coverage.timelines.get_table(get_timeline(call));
+  const Timestamp end = result.manifest.end() == 0 ? coverage.time : result.manifest.end();
+  SnifferSelection sniffers = select_sniffers(call, coverage, end);
+  require_coverage(call, sniffers.nodes, coverage, evaluation);
+  if (evaluation.needs_coverage) return;
+  const CoverageTable& whole_table = coverage.timelines.get_table(get_timeline(call));
+  if (sniffers.is_all) {
+    evaluation.outage_summary = std::make_shared<OutageSummary>(
+        whole_table, get_timeline(call), find_coverage_days(call, coverage.time), coverage.time);
+  }
+  sniffers.nodes.insert(result.nodes.begin(), result.nodes.end());
+  CoverageTable table;
+  for (const std::string& node : sniffers.nodes) {
+    if (const auto history = whole_table.find(node); history != whole_table.end()) table.insert(*history);
+  }
+  // A node forgets its traffic when it restarts, so the rows of earlier days may have to show it.
   const int64_t last_day = call.get_start() / kDay;
   std::set<std::string> keys;
   for (const std::string& node : list_undecided_nodes(call, result.manifest, table, coverage.time)) {
@@ -520,10 +561,8 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
     } else if (result.status.ok()) {
       require_coverage(call, result.nodes, coverage, evaluation);
       const bool lists_possible_gaps = scope == ManifestScope::kPossibleGaps && !call.find_refusal();
-      if (lists_possible_gaps) {
-        require_coverage(call, list_sniffers_since(call, coverage.timelines.get_table(get_timeline(call))),
-                         coverage, evaluation);
-      }
+      if (lists_possible_gaps)
+        require_coverage(call, select_sniffers(call, coverage, 0).nodes, coverage, evaluation);
       // Past retention, a replica has only the coverage that its own kept legs need.
       const bool lacks_kept_coverage = is_expired && (result.shards & ~coverage.shards);
       evaluation.needs_coverage |= !(result.shards & coverage.shards) || lacks_kept_coverage;
@@ -553,7 +592,7 @@ std::set<std::string> predict_coverage_keys(const RowSet& legs, const CoverageSn
       nodes.merge(list_entry_nodes(record->seal().search_entry()));
     if (nodes.empty()) return {};
     nodes.merge(call.get_nodes());
-    nodes.merge(list_sniffers_since(call, no_coverage.timelines.get_table(0)));
+    nodes.merge(select_sniffers(call, no_coverage, 0).nodes);
     keys.merge(list_coverage_keys(call, nodes, no_coverage.time));
   }
   return keys;

@@ -5,6 +5,7 @@
 #include "index/quorum_client.h"
 #include "index/tombstones.h"
 #include "manifest/lost_state.h"
+#include "manifest/outage_summary.h"
 
 // The pure part of a lookup: from rows to manifests, and to the writes that make them final.
 namespace callcap {
@@ -36,6 +37,7 @@ struct CoverageSnapshot {
 
   CoverageTimelines timelines;
   RowSet rows;
+  OutageSummaries outage_summaries;  // From earlier reads.
 
   // Returns the values to write back for the rows in which the replicas differ before `end`.
   std::vector<pb::Row> get_unreplicated_rows(Timestamp end) const;
@@ -85,6 +87,7 @@ struct CallEvaluation {
   bool needs_coverage = false;
   std::set<std::string> coverage_keys;
   ShardMask coverage_shards = 0;
+  std::shared_ptr<const OutageSummary> outage_summary;  // Set if the coverage of all sniffers was needed.
 };
 
 // With kFinalCalls, the manifest of a call that is not yet sealed has only its state, and a deleted call that
@@ -97,7 +100,7 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
 
 // Returns the coverage keys that evaluate_calls will probably request once the linked legs are read too, or
 // nothing unless all of `legs` are sealed roots, whose seals name the nodes of their other legs.
-// They include those of the sniffers in `no_coverage`.
+// They include those that possible gaps need of the sniffers in `no_coverage`.
 std::set<std::string> predict_coverage_keys(const RowSet& legs, const CoverageSnapshot& no_coverage);
 
 }  // namespace callcap

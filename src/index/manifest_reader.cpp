@@ -11,6 +11,8 @@ namespace callcap {
 namespace {
 
 constexpr size_t kMaxLinkedLegCount = 20'000;
+// One for each day of the usual retention, and more for the present.
+constexpr size_t kMaxOutageSummaryCount = 64;
 // A round is repeated only if a node joined one of the calls during it.
 constexpr int kMaxRoundCount = 8;
 
@@ -37,7 +39,8 @@ Task<StatusOr<CoverageSnapshot>> ManifestReader::read_coverage(std::set<std::str
                              .requested_shards = shards,
                              .shards = shards & ~rows.failures.shards,
                              .timelines = CoverageTimelines(rows, *context_.membership.get_view()),
-                             .rows = std::move(rows)};
+                             .rows = std::move(rows),
+                             .outage_summaries = outage_summaries_};
 }
 
 Task<RowSet> ManifestReader::read_linked_legs(std::vector<std::string> keys, std::optional<RowSet> key_rows) {
@@ -59,7 +62,7 @@ Task<RowSet> ManifestReader::read_linked_legs(std::vector<std::string> keys, std
 
 Task<StatusOr<std::vector<EvaluatedCall>>> ManifestReader::read_calls(std::vector<LegId> legs,
                                                                       std::optional<RowSet> leg_rows) {
-  CoverageSnapshot no_coverage{.time = context_.clock.get_time()};
+  CoverageSnapshot no_coverage{.time = context_.clock.get_time(), .outage_summaries = outage_summaries_};
   // With the names of the sniffers, one read of coverage suffices.
   if (scope_ == ManifestScope::kPossibleGaps)
     no_coverage.timelines = CoverageTimelines({}, *context_.membership.get_view());
@@ -94,6 +97,9 @@ Task<StatusOr<std::vector<EvaluatedCall>>> ManifestReader::read_calls(std::vecto
       return evaluate_calls(rows, coverage, context_.get_retention_horizon(), scope_);
     });
     if (!evaluation.needs_coverage) {
+      if (evaluation.outage_summary) outage_summaries_.push_back(std::move(evaluation.outage_summary));
+      if (outage_summaries_.size() > kMaxOutageSummaryCount)
+        outage_summaries_.erase(outage_summaries_.begin());
       co_await write_results(evaluation.calls, coverage);
       co_return std::move(evaluation.calls);
     }

@@ -30,6 +30,7 @@ class ManifestReader {
   NodeContext& context_;
   QuorumClient& quorum_;
   ManifestScope scope_;
+  OutageSummaries outage_summaries_;
 };
 
 }  // namespace callcap

@@ -14,10 +14,6 @@ namespace {
 // An INVITE that follows the end of a call by more than this is another call.
 constexpr Duration kMaxRetryDelay = 40 * kSecond;
 
-Timestamp get_window_end(const pb::Manifest& manifest, Timestamp now) {
-  return manifest.end() == 0 ? now : manifest.end() + kMaxRetryDelay;
-}
-
 // The times around a call at which one node did not capture all packets.
 struct NodeOutages {
   std::string node;
@@ -33,8 +29,7 @@ struct NodeOutages {
 
 std::vector<NodeOutages> list_outages(const Call& call, const pb::Manifest& manifest,
                                       const CoverageTable& table, Timestamp now) {
-  // An earlier attempt can have been ringing until the first captured one.
-  const TimeRange window = {call.get_start() - kRingingTimeout, get_window_end(manifest, now)};
+  const TimeRange window = get_possible_gap_window(call, manifest.end(), now);
   const Timestamp first_covered_time = find_first_covered_time(table);
   std::vector<NodeOutages> outages;
   for (const auto& [node, history] : table) {
@@ -103,13 +98,7 @@ std::vector<pb::ManifestGap> find_hiding_outages(const Call& call, const CallEnd
 void add_unanswered_queries(const CoverageTable& table, const pb::Manifest& manifest, TimeRange window,
                             std::vector<pb::ManifestGap>& gaps) {
   for (const auto& [node, history] : table) {
-    RangeSet ranges;
-    for (const pb::Coverage& entry : history.entries) {
-      for (const pb::Loss& loss : entry.losses()) {
-        if (loss.reason() == kUnansweredQueryReason)
-          ranges.add_range({loss.range().start() - kMaxUnansweredPacketAge, loss.range().end()});
-      }
-    }
+    const RangeSet ranges = find_unanswered_times(history);
     if (ranges.is_empty()) continue;
     append_gaps(
         gaps, node, ranges.get_intersection(window) - get_gap_ranges(manifest, node), kUnansweredQueryReason,
@@ -120,13 +109,20 @@ void add_unanswered_queries(const CoverageTable& table, const pb::Manifest& mani
 
 }  // namespace
 
-std::set<std::string> list_sniffers_since(const Call& call, const CoverageTable& coverage) {
-  const Timestamp window_start = call.get_start() - kRingingTimeout;
-  std::set<std::string> nodes;
-  for (const auto& [node, history] : coverage) {
-    if (history.membership.end > window_start) nodes.insert(node);
+TimeRange get_possible_gap_window(const Call& call, Timestamp end, Timestamp now) {
+  // An earlier attempt can have been ringing until the first captured one.
+  return {call.get_start() - kRingingTimeout, end == 0 ? now : end + kMaxRetryDelay};
+}
+
+RangeSet find_unanswered_times(const CoverageHistory& history) {
+  RangeSet ranges;
+  for (const pb::Coverage& entry : history.entries) {
+    for (const pb::Loss& loss : entry.losses()) {
+      if (loss.reason() == kUnansweredQueryReason)
+        ranges.add_range({loss.range().start() - kMaxUnansweredPacketAge, loss.range().end()});
+    }
   }
-  return nodes;
+  return ranges;
 }
 
 std::set<std::string> list_undecided_nodes(const Call& call, const pb::Manifest& manifest,
@@ -144,7 +140,8 @@ std::vector<pb::ManifestGap> find_possible_gaps(const Call& call, const CallEnd&
                                                 const CoverageTable& coverage, const pb::Manifest& manifest,
                                                 Timestamp now) {
   std::vector<pb::ManifestGap> gaps = find_hiding_outages(call, end, coverage, manifest, now);
-  add_unanswered_queries(coverage, manifest, {call.get_start(), get_window_end(manifest, now)}, gaps);
+  const Timestamp window_end = get_possible_gap_window(call, manifest.end(), now).end;
+  add_unanswered_queries(coverage, manifest, {call.get_start(), window_end}, gaps);
   std::ranges::stable_sort(gaps, {}, [](const pb::ManifestGap& gap) { return gap.range().start(); });
   return gaps;
 }

@@ -6,15 +6,19 @@
 // on the coverage of all sniffers, so only a lookup lists them. See docs/index.md.
 namespace callcap {
 
-// Returns the nodes whose coverage find_possible_gaps needs for the days of the call.
-std::set<std::string> list_sniffers_since(const Call& call, const CoverageTable& coverage);
+// Returns the time whose outages can hide a part of `call`. `end` is 0 if that is in progress.
+TimeRange get_possible_gap_window(const Call& call, Timestamp end, Timestamp now);
+
+// Returns the times of the packets whose call a node may have failed to learn.
+RangeSet find_unanswered_times(const CoverageHistory& history);
 
 // Returns the nodes outside the call that have an outage near it, and no SIP in `coverage`. Their coverage of
 // earlier days decides whether find_possible_gaps lists them.
 std::set<std::string> list_undecided_nodes(const Call& call, const pb::Manifest& manifest,
                                            const CoverageTable& coverage, Timestamp now);
 
-// In order of start. Omits the outages that the gaps of `manifest` contain.
+// In order of start. Omits the outages that the gaps of `manifest` contain. `coverage` has the call's nodes,
+// and at least the sniffers with an outage in the window.
 std::vector<pb::ManifestGap> find_possible_gaps(const Call& call, const CallEnd& end,
                                                 const CoverageTable& coverage, const pb::Manifest& manifest,
                                                 Timestamp now);

@@ -1,3 +1,4 @@
+#include "index/manifest_reader.h"
 #include "records/timeouts.h"
 #include "unit/index/index_fixture.h"
 
@@ -59,6 +60,39 @@ TEST_F(PossibleGapsTest, NodeThatHasHadOnlyMediaIsNotListed) {
   cluster->set_node_isolated("relay", true);
   reject_call("proxy", "call");
   EXPECT_THAT(list_possible_gap_nodes("call"), IsEmpty());
+}
+
+TEST_F(PossibleGapsTest, EarlierLookupHidesNoOutageThatFollowsIt) {
+  reject_call("proxy", "earlier");
+  EXPECT_THAT(list_possible_gap_nodes("earlier"), IsEmpty());
+  get_publisher("proxy").publish_record(make_leg("call").make_state("proxy", 0, cluster->get_time()));
+  cluster->run_for(20 * kSecond);
+  EXPECT_EQ(find_call("call").possible_gaps_size(), 0);
+  cluster->set_node_isolated("relay", true);
+  cluster->run_for(3 * kMinute);
+  for (int lookup = 0; lookup < 2; ++lookup) {
+    EXPECT_THAT(list_possible_gap_nodes("call"), ElementsAre("relay"));
+    EXPECT_THAT(list_possible_gap_nodes("earlier"), IsEmpty());
+  }
+}
+
+TEST_F(PossibleGapsTest, LaterLookupReadsOnlyTheNodesOfItsCallAndThoseWithAnOutage) {
+  cluster->run_for(10 * kMinute);
+  reject_call("proxy", "call");
+  cluster->run_for(5 * kMinute);
+  NodeContext& context = get_node("client").get_context();
+  QuorumClient quorum(context, kSecond);
+  ManifestReader reader(context, quorum, ManifestScope::kPossibleGaps);
+  const LegId leg = make_leg("call").get_id();
+  const auto needs_relay = [&] {
+    const RowSet rows = run_task(quorum.read_keys({make_leg_key(leg)}));
+    const CoverageSnapshot coverage = run_task(reader.read_coverage({}, kAllShards)).value();
+    return evaluate_calls(rows, coverage, 0, ManifestScope::kPossibleGaps)
+        .coverage_keys.contains(make_coverage_key(cluster->get_time() / kDay, "relay"));
+  };
+  EXPECT_TRUE(needs_relay());
+  ASSERT_TRUE(run_task(reader.read_calls({leg})).ok());
+  EXPECT_FALSE(needs_relay());
 }
 
 }  // namespace

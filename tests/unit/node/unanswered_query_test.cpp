@@ -18,8 +18,8 @@ class HepCollectorTest : public NodeFixture {
   }
 
   void send_report(const std::string& call_id) {
-    const std::string report =
-        test_packets::encode_hep(test_packets::make_flow("198.18.9.9:10001", "198.18.9.8:10001"), "{}", call_id);
+    const std::string report = test_packets::encode_hep(
+        test_packets::make_flow("198.18.9.9:10001", "198.18.9.8:10001"), "{}", call_id);
     rings["collector"].packets.emplace(
         cluster->get_time() + 3 * kSecond,
         ScheduledPacket{make_udp_frame(make_endpoint("198.18.0.2", 9060), make_endpoint("198.18.9.7", 9060),
