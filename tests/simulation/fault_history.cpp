@@ -65,6 +65,10 @@ void FaultHistory::begin_fault(const std::string& failure_domain, const std::str
   storage_failures_.push_back(from_now);
   for (const auto& [name, node] : system_.get_nodes())
     fault_windows_.push_back({name, failures_.back().start - kMaxPublishLag, kMaxTimestamp});
+  // A capture log that cannot be published discards its oldest files at its budget.
+  for (const auto& [name, limits] : system_.get_plan().limits) {
+    if (limits.disk_budget > 0) add_outage(name, {failures_.back().start - kMaxPublishLag, kMaxTimestamp});
+  }
 }
 
 void FaultHistory::end_fault() {
