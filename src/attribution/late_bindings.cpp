@@ -27,6 +27,25 @@ bool stops_with_call(const RangeContext& context, const MediaBinding& binding, D
          std::abs(context.run_end + delay - binding.range.end) <= kMaxStopError;
 }
 
+// True if the RTP around the run, on its addresses, starts with the SDP of `binding` and stops with its end.
+bool has_media_of_call(const RangeContext& context, const MediaBinding& binding, Duration delay) {
+  // After a stall, the copies of a whole call arrive at once, and its end has no known delay.
+  if (delay != 0 && binding.range.end - kSecond < binding.get_capture_time())
+    return follows_sdp(context.run_start, binding, delay) && context.run_end < binding.range.end;
+  const Timestamp start = binding.get_capture_time() - delay - kTimeTolerance;
+  const Timestamp end = binding.range.end - delay;
+  bool has_start = binding.expired_media_time != 0;
+  // A call that outlasts the wait for other copies need not have ended.
+  bool has_end = binding.range.end == kMaxTimestamp && context.run_end > start + binding.hep.get_max_delay();
+  for (const StreamHistory* other : context.list_flow_streams()) {
+    if (other->key.kind != StreamKind::kRtp || !other->key.has_same_addresses(context.key)) continue;
+    has_start |= follows_sdp(other->first_time, binding, delay);
+    has_end |= other->first_time >= start && std::abs(other->last_time - end) <= kMaxStopError;
+  }
+  return (has_start || follows_sdp(context.run_start, binding, delay)) && has_end && context.run_start >= start &&
+         context.run_end - kMaxStopError <= end;
+}
+
 // True if the run lasts exactly as long as `binding`, whereas `rival` starts with another stream.
 bool excludes_rival(const RangeContext& context, const MediaBinding& binding, const MediaBinding& rival) {
   if (!rival.hep.is_late || context.coverage.may_hide_hep_delay(context.run_start) ||
@@ -57,6 +76,52 @@ BindingList list_rival_bindings(const RangeContext& context, const BindingMatch&
   return rivals;
 }
 
+// What is known about the sender of a binding's HEP copy at the start of the range.
+struct HepEvidence {
+  Endpoint remote;                  // Of the range.
+  Duration watermark_lead = 0;      // By how much the sender's watermark follows the start of the range.
+  bool is_in_outage = false;
+  bool is_delay_hidden = false;     // Media has shown that timestamps understate the delay.
+  bool is_sender_unnamed = false;   // No SDP of the call names `remote`, but that of a later call can.
+  bool is_clock_confirmed = false;  // The copy was on time, and the run starts with its SDP.
+
+  bool is_on_time() const { return watermark_lead > 0 && !is_in_outage && !is_delay_hidden; }
+};
+
+HepEvidence collect_hep_evidence(const RangeContext& context, const BindingMatch& match) {
+  const MediaBinding& binding = *match.binding;
+  const HepCoverage& coverage = context.coverage.get_hep_coverage(binding);
+  const Endpoint& remote = match.is_source ? context.key.destination : context.key.source;
+  const bool is_delay_hidden = context.coverage.may_hide_hep_delay(context.run_start);
+  return {.remote = remote,
+          .watermark_lead = coverage.watermark - context.start,
+          .is_in_outage = coverage.outages.overlaps({context.start, context.start + 1}),
+          .is_delay_hidden = is_delay_hidden,
+          .is_sender_unnamed = context.is_rtp() && !binding.is_offer() && !binding.is_party(remote),
+          .is_clock_confirmed = !binding.hep.is_late && !is_delay_hidden && starts_with_call(context, binding) &&
+                                context.run_end - kSecond < binding.range.end};
+}
+
+// True if the binding of any other call that had the addresses would have arrived.
+bool has_all_rivals(const RangeContext& context, const MediaBinding& binding, const HepEvidence& evidence) {
+  const bool doubts_timestamps = evidence.is_delay_hidden || evidence.is_sender_unnamed;
+  // The copies of an outage can also be lost, unless it has delivered those of this call.
+  if (evidence.watermark_lead > (doubts_timestamps ? kAssumedHepDelay : 0) &&
+      (!evidence.is_in_outage || binding.hep.is_late || binding.is_ended_by_message || evidence.is_clock_confirmed))
+    return true;
+  // Media that fits the call confirms its times, unless a copy that is as late contradicts that.
+  return context.has_elapsed(context.run_start + binding.hep.get_max_delay()) &&
+         (evidence.is_on_time() || evidence.is_clock_confirmed ||
+          holds_for_some_delay(binding, [&](Duration delay) { return has_media_of_call(context, binding, delay); }));
+}
+
+Timestamp find_earliest_start(const MediaBinding& rival, const HepEvidence& evidence) {
+  const bool is_timestamp_trusted = (!rival.hep.is_late || evidence.is_clock_confirmed) && !evidence.is_delay_hidden &&
+                                    !(evidence.is_sender_unnamed && rival.is_party(evidence.remote));
+  return !rival.hep.is_copy() || is_timestamp_trusted ? rival.range.start
+                                                      : rival.get_capture_time() - rival.hep.get_max_delay();
+}
+
 }  // namespace
 
 bool is_outside_other_calls(const BindingTable& bindings, const MediaBinding& binding, Timestamp time) {
@@ -83,38 +148,13 @@ bool may_hide_other_holder(const RangeContext& context, const BindingMatch& matc
   if (!binding.hep.is_copy() || match.phase == BindingMatch::Phase::kEnded) return false;
   // The index would give the range to the previous call with the LegId, whose copies were still arriving.
   if (context.start < std::max(binding.call.reuse_time, binding.call_start - kTimeTolerance)) return true;
-  const HepCoverage& coverage = context.coverage.get_hep_coverage(binding);
-  const bool is_delay_hidden = context.coverage.may_hide_hep_delay(context.run_start);
-  const Endpoint& remote = match.is_source ? context.key.destination : context.key.source;
-  // A sender that no SDP names can be that of a later call, if a fast clock hides the delay of its copies.
-  const bool is_sender_unnamed = context.is_rtp() && !binding.is_offer() && !binding.is_party(remote);
-  const bool trusts_times = !is_delay_hidden && !is_sender_unnamed;
-  const bool has_all_copies = coverage.watermark > context.start + (trusts_times ? 0 : kAssumedHepDelay);
-  const bool is_in_outage = coverage.outages.overlaps({context.start, context.start + 1});
-  if (has_all_copies && trusts_times && !is_in_outage) return false;
-
-  // Media that starts or stops with the call confirms its times, unless a copy that is as late contradicts
-  // that.
-  const bool is_start_confirmed =
-      starts_with_call(context, binding) && context.run_end - kSecond < binding.range.end;
-  const bool is_confirmed = is_start_confirmed || holds_for_some_delay(binding, [&](Duration delay) {
-                              return stops_with_call(context, binding, delay);
-                            });
-  const bool has_waited = context.has_elapsed(context.run_start + binding.hep.get_max_delay());
-  const bool is_on_time = coverage.watermark > context.start && !is_in_outage && !is_delay_hidden;
-  // The copies of an outage can also be lost.
-  const bool has_all_rivals = (has_all_copies && (binding.hep.is_late || binding.is_ended_by_message ||
-                                                  !is_in_outage || is_confirmed)) ||
-                              (has_waited && (is_confirmed || is_on_time));
-  const auto can_be_holder = [&](const MediaBinding* rival) {
-    const bool is_clock_confirmed = !rival->hep.is_late || (is_start_confirmed && !binding.hep.is_late);
-    const bool is_time_known = !rival->hep.is_copy() || (is_clock_confirmed && !is_delay_hidden &&
-                                                         !(is_sender_unnamed && rival->is_party(remote)));
-    return (is_time_known ? rival->range.start : rival->get_capture_time() - rival->hep.get_max_delay()) <=
-               context.start + kTimeTolerance &&
-           !excludes_rival(context, binding, *rival);
-  };
-  return !has_all_rivals || std::ranges::any_of(list_rival_bindings(context, match), can_be_holder);
+  const HepEvidence evidence = collect_hep_evidence(context, match);
+  if (evidence.is_on_time() && !evidence.is_sender_unnamed) return false;
+  return !has_all_rivals(context, binding, evidence) ||
+         std::ranges::any_of(list_rival_bindings(context, match), [&](const MediaBinding* rival) {
+           return find_earliest_start(*rival, evidence) <= context.start + kTimeTolerance &&
+                  !excludes_rival(context, binding, *rival);
+         });
 }
 
 }  // namespace callcap

@@ -107,6 +107,13 @@ HepMonitor::Timing HepMonitor::add_copy(const Copy& copy, bool is_local, Timesta
   return {send_time ? SendTime{*send_time, *send_time, now} : late_time, is_duplicate ? 0 : key};
 }
 
+void HepMonitor::report_hidden_delay(uint32_t key, Timestamp time, Timestamp now) {
+  const auto entry = senders_.find(key);
+  if (entry == senders_.end()) return;
+  entry->second.hidden_delay_end = now + kAssumedHepDelay;
+  entry->second.coverage.outages.add_range({time, entry->second.hidden_delay_end});
+}
+
 void HepMonitor::advance_sender(Sender& sender, Timestamp now, std::vector<MissingCopy>& missing_copies) {
   using Item = CopyMatcher::Item;
   Timestamp watermark = now;

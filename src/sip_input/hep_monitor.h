@@ -44,6 +44,8 @@ class HepMonitor {
   void add_plain_message(const HostPair& hosts, bool is_encrypted, Timestamp now);
   // Call it for the first SIP message of a HEP packet, with the size of the whole payload.
   Timing add_copy(const Copy& copy, bool is_local, Timestamp now);
+  // A packet that was captured at `time` has shown that a copy from the sender with `key` was late.
+  void report_hidden_delay(uint32_t key, Timestamp time, Timestamp now);
   // Returns the TLS records whose copies are overdue.
   std::vector<MissingCopy> advance_time(Timestamp now);
 

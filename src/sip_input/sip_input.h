@@ -63,6 +63,7 @@ class SipInput final : private MessageSink {
   // See HepMonitor.
   void set_clock_offset(Duration offset) { hep_.set_clock_offset(offset); }
   Duration get_clock_offset() const { return hep_.get_clock_offset(); }
+  void report_hidden_delay(uint32_t key, Timestamp time) { hep_.report_hidden_delay(key, time, now_); }
   HepCoverageBySender get_hep_coverage() const { return hep_.get_coverage(); }
   const SipInputStatistics& get_statistics() const { return statistics_; }
 
