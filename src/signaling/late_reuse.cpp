@@ -96,6 +96,13 @@ void mark_late_copy(TrackerState& state, Leg& leg, Timestamp earliest_time) {
   state.open_gap(leg, OpenGap::Kind::kLateCopy, earliest_time);
 }
 
+void check_copy_against_effect(TrackerState& state, Leg& leg, const Hop& hop, Timestamp effect_time) {
+  // A server can copy an INVITE only after a lookup of its route.
+  if (effect_time >= std::min(hop.send_time.timestamp, state.now) - kSecond) return;
+  mark_late_copy(state, leg, effect_time - kForwardingWindow);
+  state.hidden_delays.emplace_back(hop.hep_sender_key, effect_time - kForwardingWindow);
+}
+
 bool join_forwarded_invite(TrackerState& state, const SipMessage& invite, Hop& hop) {
   Leg* leg = hop.is_tapped ? nullptr : state.find_message_leg(invite);
   if (!leg || has_transaction(*leg, get_transaction(state, invite)) ||
@@ -106,10 +113,7 @@ bool join_forwarded_invite(TrackerState& state, const SipMessage& invite, Hop& h
           ? has_forwarded_invite(state, leg->copy_evidence.missing_forwarded_keys, invite)
           : has_transaction(*leg, get_upstream_transaction(state, invite));
   if (!has_other_side) return assign_to_previous_call(state, *leg, invite, hop);
-  // A proxy receives and forwards an INVITE before the answer, whatever a fast clock says.
-  if (leg->get_answer_time() != 0 && !leg->is_started_by_copy &&
-      leg->get_answer_time() + kMaxOnTimeDelay < state.now)
-    hop.send_time.earliest = std::min(hop.send_time.earliest, leg->start - kForwardingWindow);
+  if (hop.is_received_locally() && !leg->is_started_by_copy) check_copy_against_effect(state, *leg, hop, leg->start);
   hop.is_of_known_call = true;
   // The leg has taken the forwarded INVITE of the caller's next call for a further attempt.
   const auto is_earlier_call = [&](const Attempt& attempt) {
@@ -132,7 +136,9 @@ SetupTime find_last_setup(const TrackerState& state, const Leg& leg) {
   return {setups.end + clock_lead, clock_lead};
 }
 
-void shed_overlapping_calls(TrackerState& state, Leg& leg) {
+void shed_overlapping_calls(TrackerState& state, Leg& leg, const Hop& hop) {
+  const Timestamp setup_time = find_setup_times(state, leg).start;
+  check_copy_against_effect(state, leg, hop, setup_time);
   bool has_overlap = false;
   const auto check_overlap = [&](const SetupTime& setup) {
     if (setup.timestamp + kOrderingMargin <= leg.first_copy_time.timestamp) return false;
@@ -149,7 +155,6 @@ void shed_overlapping_calls(TrackerState& state, Leg& leg) {
   }
   // Nor can the index separate calls if a setup of the later one precedes the start of the earlier one.
   const auto& calls = leg.previous_calls;
-  const Timestamp setup_time = find_setup_times(state, leg).start;
   const auto first = std::ranges::find_if(calls, [&](const PreviousCall& call) {
     return !call.lacks_sip && setup_time < call.range.start + 2 * kOrderingMargin;
   });

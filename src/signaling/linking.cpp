@@ -125,9 +125,7 @@ void link_earlier_children(TrackerState& state, Leg& leg, const SipEvent& event)
     link_sent_leg(state, *child, sent, {.parent_keys = child->unmatched_keys});
     if (child->parents != std::vector{leg.id}) continue;
     withdraw_candidate_gaps(state, *child);
-    // The child shows that the copy was late, even if a fast clock hides that.
-    if (child->start + kMaxOnTimeDelay + kOrderingMargin < state.now)
-      mark_late_copy(state, leg, child->start - kForwardingWindow);
+    check_copy_against_effect(state, leg, event.hop, child->start);
     backdate_start(leg, std::max(std::min(send_time, child->start), child->start - kOrderingMargin),
                    /*is_confirmed=*/true);
   }

@@ -57,7 +57,9 @@ class Tracker::Implementation : public SignalingSink {
                   uint16_t tie_rank) {
     recount_legs_after_loss(state_, std::exchange(state_.now, std::max(state_.now, observation.time)));
     evict_shed_legs(state_);
-    if (input_.add_packet(observation, packet, link_type, tie_rank)) return true;
+    const bool is_signaling = input_.add_packet(observation, packet, link_type, tie_rank);
+    report_hidden_delays();
+    if (is_signaling) return true;
     const std::optional<IcmpError> error = decode_icmp_error(observation.frame, packet);
     const std::optional<MessageOwner> owner = error ? resolve_quoted_owner(error->quoted) : std::nullopt;
     if (!owner || owner->kind != MessageOwner::Kind::kCall) return owner.has_value();
@@ -121,6 +123,7 @@ class Tracker::Implementation : public SignalingSink {
     sip_moves_.apply_due_moves(time);
     relays_.report_missing_replies(time - kSecond);
     input_.advance_time(time);
+    report_hidden_delays();
     state_.hep_coverage = input_.get_hep_coverage();
     lookup_.advance_time(time);
     link_early_invites();
@@ -157,6 +160,11 @@ class Tracker::Implementation : public SignalingSink {
   }
 
  private:
+  void report_hidden_delays() {
+    for (const auto& [sender_key, time] : state_.hidden_delays) input_.report_hidden_delay(sender_key, time);
+    state_.hidden_delays.clear();
+  }
+
   struct EarlyInvite {
     NodeId sender = kNoNode;
     std::string item;
@@ -266,7 +274,7 @@ class Tracker::Implementation : public SignalingSink {
       if (Leg* leg = sip->is_initial_invite() ? state_.legs.find_leg(owner.leg) : nullptr) {
         if (is_unmatched_invite && !hop.is_tapped && hop.is_received_locally() &&
             leg->first_copy_time.latest == state_.now)
-          shed_overlapping_calls(state_, *leg);
+          shed_overlapping_calls(state_, *leg, hop);
         remote_invites_.add_invite(*leg, *sip, hop);
       }
       if (is_hep_copy) turn_.match_leg(owner.leg);
