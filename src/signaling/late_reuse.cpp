@@ -131,7 +131,7 @@ SetupTime find_last_setup(const TrackerState& state, const Leg& leg) {
   // The first setup follows the INVITE. It shows a slow clock only if it directly follows the copy, because
   // the call can have had no setup of its own.
   Duration clock_lead = copy_time.timestamp - setups.start;
-  if (!TimeRange{-kOrderingMargin, kForwardingWindow}.contains(setups.start - copy_time.latest))
+  if (leg.min_clock_lead > kOrderingMargin || !TimeRange{-kOrderingMargin, kForwardingWindow}.contains(setups.start - copy_time.latest))
     clock_lead = std::max(clock_lead, leg.min_clock_lead);
   return {setups.end + clock_lead, clock_lead};
 }

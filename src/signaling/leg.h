@@ -8,6 +8,7 @@
 #include "signaling/leg_limits.h"
 #include "signaling/media_changes.h"
 #include "signaling/tracker_output.h"
+#include "sip_input/node_id.h"
 
 namespace callcap::signaling {
 
@@ -19,10 +20,7 @@ using dialog::EndReason;
 using dialog::HostId;
 using dialog::Negotiation;
 
-// An index in TrackerState's list of node names.
-using NodeId = uint16_t;
-inline constexpr NodeId kThisNode = dialog::kLocalHost;
-inline constexpr NodeId kNoNode = 0xffff;
+static_assert(kThisNode == dialog::kLocalHost);
 
 // A node that was given a binding.
 struct Delivery {

@@ -39,7 +39,7 @@ Timestamp get_expiry_time(const TrackerState& state, const Leg& leg) {
     const bool awaits_copies =
         leg.start != 0 && state.get_leg_table_use().get_utilization() <= 0.5 &&
         (leg.has_late_copy || !state.has_all_copies(leg.last_signaling_time) ||
-         std::ranges::any_of(leg.gaps, &OpenGap::can_be_disproved) || names_unknown_parent(leg));
+         std::ranges::any_of(leg.gaps, &OpenGap::can_be_disproved) || (leg.parents.empty() && names_unknown_parent(leg)));
     return std::max(
         std::max(leg.last_signaling_time, leg.subscription_end) +
             (awaits_copies ? kMaxRingingTime : kEndedLegTimeout),

@@ -54,6 +54,7 @@ void await_late_parent(TrackerState& state, Leg& leg, const InviteKeys& keys) {
     leg.unmatched_keys.push_back(key);
     state.legs.get_link_index().add_key(leg, make_orphan_key(key.key));
   }
+  state.statistics.input.expected_copy_count += names_unknown_parent(leg);
 }
 
 // `leg` becomes the root, because the status and the findings of a call are those of its root.

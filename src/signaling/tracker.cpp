@@ -22,7 +22,6 @@
 #include "signaling/media_linking.h"
 #include "signaling/mgcp_handler.h"
 #include "signaling/outside_b2bua.h"
-#include "signaling/packet_history.h"
 #include "signaling/previous_calls.h"
 #include "signaling/questions.h"
 #include "signaling/refer_subscription.h"
@@ -34,6 +33,7 @@
 #include "signaling/turn_monitor.h"
 #include "signaling/unbound_streams.h"
 #include "signaling/undecoded_traffic.h"
+#include "sip_input/packet_history.h"
 
 namespace callcap {
 
@@ -489,6 +489,7 @@ TrackerStatistics Tracker::get_statistics() const {
   statistics.admitted_call_count = state.admission.get_admitted_call_count();
   statistics.shed_call_count = state.admission.get_shed_call_count();
   statistics.input = implementation_->get_input().get_statistics();
+  statistics.input.expected_copy_count += state.statistics.input.expected_copy_count;
   statistics.leg_count = state.legs.size();
   statistics.fullest_table = implementation_->get_fullest_table();
   return statistics;

@@ -11,8 +11,8 @@
 #include "signaling/leg_table.h"
 #include "signaling/removed_legs.h"
 #include "signaling/tracker.h"
-#include "signaling/unreadable_traffic.h"
 #include "sip_input/sip_input.h"
+#include "sip_input/unreadable_traffic.h"
 
 namespace callcap::signaling {
 

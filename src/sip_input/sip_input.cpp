@@ -154,7 +154,7 @@ HepMonitor::Timing SipInput::find_copy_timing(const HepPacket& hep, const IpAddr
        .size = static_cast<uint32_t>(hep.payload.size()),
        .timestamp = hep.time},
       is_local_hop(hosts), now_);
-  ++statistics_.copy_count;
+  ++statistics_.expected_copy_count;
   if (!timing.send_time.is_late()) return timing;
   ++statistics_.late_copy_count;
   if (now_ >= next_warning_time_) {

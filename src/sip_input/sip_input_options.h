@@ -14,7 +14,8 @@ struct SipInputOptions {
 };
 
 struct SipInputStatistics {
-  uint64_t copy_count = 0;
+  // The HEP copies that were read, and those that legs await because they name an unknown parent.
+  uint64_t expected_copy_count = 0;
   uint64_t late_copy_count = 0;
   uint64_t missing_copy_count = 0;  // Of TLS records of a HEP sender.
   uint64_t unlisted_hep_packet_count = 0;

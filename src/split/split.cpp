@@ -192,8 +192,8 @@ class Splitter {
     Timestamp position = kMaxTimestamp;
     for (const auto& [name, node] : nodes_) {
       // A HEP copy can add a leg to a call long after its end.
-      const bool has_copies = node.engine->get_statistics().input.copy_count != 0;
-      position = std::min(position, node.complete_until - (has_copies ? kRingingTimeout : 0));
+      const bool expects_copies = node.engine->get_statistics().input.expected_copy_count != 0;
+      position = std::min(position, node.complete_until - (expects_copies ? kRingingTimeout : 0));
     }
     if (std::exchange(written_until_, position) == position) return absl::OkStatus();
     update_input_losses();

@@ -143,7 +143,7 @@ def list_scenario_violations(scenario: Scenario, directory: Path) -> list[str]:
 
 @pytest.mark.parametrize("has_tls_records", [False, True])
 @pytest.mark.parametrize("seed", [1, 2, 3, 4, 64, 119, 121, 130, 171, 243, 457, 500, 694, 947, 1223, 1228,
-                                  1461, 1671, 2447, 2707, 3896, 10315, 11544, 11744])
+                                  1461, 1671, 2447, 2707, 3896, 10315, 11544, 11744, 20813, 22410])
 def test_random_calls_have_no_foreign_packet_and_no_silent_loss(seed: int, has_tls_records: bool,
                                                                 tmp_path: Path) -> None:
     assert not list_violations(seed, tmp_path, has_tls_records), make_scenario(seed)
@@ -151,7 +151,7 @@ def test_random_calls_have_no_foreign_packet_and_no_silent_loss(seed: int, has_t
 
 @pytest.mark.parametrize("has_tls_records", [False, True])
 @pytest.mark.parametrize("role", ["gateway", "remote_media", "proxy", "tls_proxy", "b2bua"])
-@pytest.mark.parametrize(("delay", "clock_offset"), [(0.001, 0), (0.001, 12), (0.001, -6), (8, 0)])
+@pytest.mark.parametrize(("delay", "clock_offset"), [(0.001, 0), (0.001, 12), (0.001, -6), (8, 0), (70, 0)])
 def test_long_stall_gives_no_wrong_dump(delay: float, clock_offset: int, role: str, has_tls_records: bool,
                                         tmp_path: Path) -> None:
     calls = [CallPlan(name, start, start + 1, end, is_answered=True, has_audio=True, caller_port=4000,
@@ -162,7 +162,16 @@ def test_long_stall_gives_no_wrong_dump(delay: float, clock_offset: int, role: s
     assert not list_scenario_violations(scenario, tmp_path)
 
 
-@pytest.mark.parametrize("seed", [37, 10627])
+def test_stream_that_starts_with_the_copy_of_a_silent_call_is_withheld(tmp_path: Path) -> None:
+    calls = [CallPlan(name, start, start + 0.2, end, is_answered=True, has_audio=name == "b",
+                      caller_port=4000, local_port=6000, is_plain=False, is_behind_nat=False,
+                      audio_overrun=-0.01) for name, start, end in (("a", 0, 5.5), ("b", 11.8, 13.3))]
+    scenario = Scenario("gateway", delay=11.1, clock_offset=3.1, stall=(22, 100), has_constant_ids=False,
+                        is_busy=False, calls=calls)
+    assert not list_scenario_violations(scenario, tmp_path)
+
+
+@pytest.mark.parametrize("seed", [37, 10627, 22366, 22990])
 def test_calls_that_are_shed_for_a_reused_call_id_have_no_other_violation(seed: int, tmp_path: Path) -> None:
     assert all(violation.endswith("has no dump") for violation in list_violations(seed, tmp_path))
 

@@ -1,8 +1,8 @@
-#include "signaling/packet_history.h"
+#include "sip_input/packet_history.h"
 
 #include "protocol/key_hash.h"
 
-namespace callcap::signaling {
+namespace callcap {
 
 void PacketHistory::add_packet(const LegId& leg, const CapturedPacket& captured, Timestamp now) {
   DecodedPacket packet;
@@ -53,4 +53,4 @@ uint64_t PacketHistory::make_key(const DecodedPacket& packet, size_t prefix_size
       as_text(packet.payload).substr(0, prefix_size));
 }
 
-}  // namespace callcap::signaling
+}  // namespace callcap

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
+#include <utility>
 
 #include "protocol/unreadable_signaling.h"
-#include "signaling/leg.h"
+#include "sip_input/node_id.h"
 
-namespace callcap::signaling {
+namespace callcap {
 
 // When this node last exchanged signaling whose call cannot be identified.
 class UnreadableTraffic {
@@ -13,7 +15,7 @@ class UnreadableTraffic {
   // A node reacts to a message within this time.
   static constexpr Duration kReactionTime = 2 * kSecond;
 
-  void add_message(UnreadableProtocol protocol, NodeId source, NodeId destination, HostId destination_host,
+  void add_message(UnreadableProtocol protocol, NodeId source, NodeId destination, uint64_t destination_host,
                    Timestamp time) {
     if (protocol == UnreadableProtocol::kH248) {
       if (source == kThisNode || destination == kThisNode) gateway_control_time_ = time;
@@ -68,9 +70,9 @@ class UnreadableTraffic {
 
   std::map<NodeId, Peer> peers_;  // kNoNode stands for all hosts outside the fabric.
   Timestamp gateway_control_time_ = -kMaxTimestamp;
-  HostId last_host_ = 0;  // Of the latest SIP that this node sent.
+  uint64_t last_host_ = 0;  // Of the latest SIP that this node sent.
   Timestamp last_host_time_ = -kMaxTimestamp;
   Timestamp other_host_time_ = -kMaxTimestamp;  // Of the latest to another host than `last_host_`.
 };
 
-}  // namespace callcap::signaling
+}  // namespace callcap

@@ -7,7 +7,7 @@
 #include "protocol/expiring_map.h"
 #include "protocol/frame.h"
 
-namespace callcap::signaling {
+namespace callcap {
 
 // The legs of recent signaling packets, for the ICMP errors that quote too little to show a Call-ID.
 class PacketHistory {
@@ -31,8 +31,7 @@ class PacketHistory {
   static constexpr size_t kCapacity = 500'000;
 
   // A quote is compared by the longest of these payload prefixes that it holds. The extensions of RFC 4884
-  // can
-  // follow 128 bytes of the IP packet.
+  // can follow 128 bytes of the IP packet.
   static constexpr std::array<size_t, 3> kPrefixSizes = {0, 64, 448};
 
   struct Entry {
@@ -54,4 +53,4 @@ class PacketHistory {
   ExpiringMap<Candidates> index_{kLifetime, kPrefixSizes.size() * kCapacity};
 };
 
-}  // namespace callcap::signaling
+}  // namespace callcap
