@@ -24,19 +24,21 @@ Two of the remaining 20 have a foreign packet, both from the first limit below. 
 | Leave a delay that a fast clock hides to the TLS records | Eight seeds that had passed got foreign packets. Media before the copy of its INVITE or answer is now evidence of an outage too |
 | Advance the watermark only with copies | The media of a quiet server waits for its next SIP message, which can be the BYE. So the absence of TLS records counts too, where all the sender's hops are captured |
 | Start the gap at the earlier of the timestamp and 30 s before the capture | A fast clock plus a stall lost packets before the gap in about 25 of 1,500 scenarios. It now starts 30 s before the earlier of the two |
+| Accept media that only starts with a late copy, after 30 s | 3 of 3,000 new scenarios gave it to a silent call, because the next call's copies stalled. It must now stop with the call too, which withholds 2 to 3% more |
+| Give a gap only to the call whose outgoing leg shows a hidden delay | The sender's next calls got foreign media in 2 of 3,000. The sender is now late for 30 s. The threshold is 1 s, because a server can copy an INVITE after a route lookup |
 | Treat an outage as a loss of the node's signaling | Rejected: one late sender would give gaps to the plain calls of its node |
 | Judge every timestamp by itself | Recorded cases whose sender repeats one timestamp were exact before, and got gaps. A repeated timestamp keeps the verdict of its first copy |
 | Match TLS records with copies in order | One omitted copy would make every later one look late. The latest record is matched first, so the one without a copy ages |
 | Let a copy that matches a record end a hidden delay | Late copies matched the records of later messages of their size, on their own hop and on others. The sender now stays late for 30 s |
 | Link an outgoing leg to a late parent only once no copy is outstanding | A slow clock then left every B2BUA call split. A Call-ID with one use decides after 30 s, and a second use sheds both calls |
 
-A wrong guess: calls that were split by delays over 40 s seemed to be separated by the index. `callcap split` had written them 37 s after their end. It now waits 5 minutes if the input has HEP.
+A wrong guess: calls that were split by delays over 40 s seemed to be separated by the index. `callcap split` had written them 37 s after their end. It now waits 5 minutes if the input has HEP, or a leg that names an unknown parent.
 
 **What remains.**
 
 - A clock that is fast by exactly the delay, if no captured packet precedes its copy. [hidden-hep-delay](bugs/hidden-hep-delay.md) has two executions with equal captures.
 - A sender that repeats one timestamp and then stalls, on a hop whose records are not captured.
-- The first copy that a node ever reads is over 37 s late. `callcap split` has then written the outgoing leg as a call of its own.
+- Calls with one Call-ID behind a B2BUA are split, with gaps, by a stall of over 30 s. Calls that one burst of copies sheds can be listed as one.
 
 **Cost.** Late calls have gaps and no audio findings. Media that precedes its copy is lost if a fast clock hides part of the delay, which the estimate of the lead sometimes
 prevented. While a sender is late, streams that need all bindings are withheld on its node. Ended legs that a copy can claim stay for 5 minutes, not 40 s.

@@ -42,8 +42,8 @@ bool has_media_of_call(const RangeContext& context, const MediaBinding& binding,
     has_start |= follows_sdp(other->first_time, binding, delay);
     has_end |= other->first_time >= start && std::abs(other->last_time - end) <= kMaxStopError;
   }
-  return (has_start || follows_sdp(context.run_start, binding, delay)) && has_end && context.run_start >= start &&
-         context.run_end - kMaxStopError <= end;
+  return (has_start || follows_sdp(context.run_start, binding, delay)) && has_end &&
+         context.run_start >= start && context.run_end - kMaxStopError <= end;
 }
 
 // True if the run lasts exactly as long as `binding`, whereas `rival` starts with another stream.
@@ -78,8 +78,8 @@ BindingList list_rival_bindings(const RangeContext& context, const BindingMatch&
 
 // What is known about the sender of a binding's HEP copy at the start of the range.
 struct HepEvidence {
-  Endpoint remote;                  // Of the range.
-  Duration watermark_lead = 0;      // By how much the sender's watermark follows the start of the range.
+  Endpoint remote;              // Of the range.
+  Duration watermark_lead = 0;  // By how much the sender's watermark follows the start of the range.
   bool is_in_outage = false;
   bool is_delay_hidden = false;     // Media has shown that timestamps understate the delay.
   bool is_sender_unnamed = false;   // No SDP of the call names `remote`, but that of a later call can.
@@ -98,7 +98,8 @@ HepEvidence collect_hep_evidence(const RangeContext& context, const BindingMatch
           .is_in_outage = coverage.outages.overlaps({context.start, context.start + 1}),
           .is_delay_hidden = is_delay_hidden,
           .is_sender_unnamed = context.is_rtp() && !binding.is_offer() && !binding.is_party(remote),
-          .is_clock_confirmed = !binding.hep.is_late && !is_delay_hidden && starts_with_call(context, binding) &&
+          .is_clock_confirmed = !binding.hep.is_late && !is_delay_hidden &&
+                                starts_with_call(context, binding) &&
                                 context.run_end - kSecond < binding.range.end};
 }
 
@@ -107,16 +108,19 @@ bool has_all_rivals(const RangeContext& context, const MediaBinding& binding, co
   const bool doubts_timestamps = evidence.is_delay_hidden || evidence.is_sender_unnamed;
   // The copies of an outage can also be lost, unless it has delivered those of this call.
   if (evidence.watermark_lead > (doubts_timestamps ? kAssumedHepDelay : 0) &&
-      (!evidence.is_in_outage || binding.hep.is_late || binding.is_ended_by_message || evidence.is_clock_confirmed))
+      (!evidence.is_in_outage || binding.hep.is_late || binding.is_ended_by_message ||
+       evidence.is_clock_confirmed))
     return true;
   // Media that fits the call confirms its times, unless a copy that is as late contradicts that.
   return context.has_elapsed(context.run_start + binding.hep.get_max_delay()) &&
          (evidence.is_on_time() || evidence.is_clock_confirmed ||
-          holds_for_some_delay(binding, [&](Duration delay) { return has_media_of_call(context, binding, delay); }));
+          holds_for_some_delay(binding,
+                               [&](Duration delay) { return has_media_of_call(context, binding, delay); }));
 }
 
 Timestamp find_earliest_start(const MediaBinding& rival, const HepEvidence& evidence) {
-  const bool is_timestamp_trusted = (!rival.hep.is_late || evidence.is_clock_confirmed) && !evidence.is_delay_hidden &&
+  const bool is_timestamp_trusted = (!rival.hep.is_late || evidence.is_clock_confirmed) &&
+                                    !evidence.is_delay_hidden &&
                                     !(evidence.is_sender_unnamed && rival.is_party(evidence.remote));
   return !rival.hep.is_copy() || is_timestamp_trusted ? rival.range.start
                                                       : rival.get_capture_time() - rival.hep.get_max_delay();

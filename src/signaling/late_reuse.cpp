@@ -113,7 +113,8 @@ bool join_forwarded_invite(TrackerState& state, const SipMessage& invite, Hop& h
           ? has_forwarded_invite(state, leg->copy_evidence.missing_forwarded_keys, invite)
           : has_transaction(*leg, get_upstream_transaction(state, invite));
   if (!has_other_side) return assign_to_previous_call(state, *leg, invite, hop);
-  if (hop.is_received_locally() && !leg->is_started_by_copy) check_copy_against_effect(state, *leg, hop, leg->start);
+  if (hop.is_received_locally() && !leg->is_started_by_copy)
+    check_copy_against_effect(state, *leg, hop, leg->start);
   hop.is_of_known_call = true;
   // The leg has taken the forwarded INVITE of the caller's next call for a further attempt.
   const auto is_earlier_call = [&](const Attempt& attempt) {
@@ -131,7 +132,8 @@ SetupTime find_last_setup(const TrackerState& state, const Leg& leg) {
   // The first setup follows the INVITE. It shows a slow clock only if it directly follows the copy, because
   // the call can have had no setup of its own.
   Duration clock_lead = copy_time.timestamp - setups.start;
-  if (leg.min_clock_lead > kOrderingMargin || !TimeRange{-kOrderingMargin, kForwardingWindow}.contains(setups.start - copy_time.latest))
+  if (leg.min_clock_lead > kOrderingMargin ||
+      !TimeRange{-kOrderingMargin, kForwardingWindow}.contains(setups.start - copy_time.latest))
     clock_lead = std::max(clock_lead, leg.min_clock_lead);
   return {setups.end + clock_lead, clock_lead};
 }

@@ -9,8 +9,8 @@ namespace callcap::signaling {
 // A copy of a message of `leg` can have been sent as early as `earliest_time`.
 void mark_late_copy(TrackerState& state, Leg& leg, Timestamp earliest_time);
 
-// The INVITE in the copy on `hop` has caused a message that was captured at `effect_time`. That can show a delay
-// which a fast clock hides.
+// The INVITE in the copy on `hop` has caused a message that was captured at `effect_time`. That can show a
+// delay which a fast clock hides.
 void check_copy_against_effect(TrackerState& state, Leg& leg, const Hop& hop, Timestamp effect_time);
 
 // Call it before the copy `invite` is handled. Returns true if a Via branch shows the call that forwarded it,

@@ -32,17 +32,20 @@ Duration get_answered_timeout(const TrackerState& state, const Leg& leg) {
   return utilization > 0.3 ? kMinUnansweredLegTimeout : kAnsweredLegTimeout;
 }
 
+// True if a delayed HEP copy can be of `leg`, or of another leg that has its Call-ID or is its parent.
+bool may_get_late_copy(const TrackerState& state, const Leg& leg) {
+  if (leg.start == 0 || state.get_leg_table_use().get_utilization() > 0.5) return false;
+  const Leg* parent = leg.parents.empty() ? nullptr : state.legs.find_leg(leg.parents[0]);
+  return leg.has_late_copy || (parent ? parent->has_late_copy : names_unknown_parent(leg)) ||
+         !state.has_all_copies(leg.last_signaling_time) || std::ranges::any_of(leg.gaps, &OpenGap::can_be_disproved);
+}
+
 Timestamp get_expiry_time(const TrackerState& state, const Leg& leg) {
   if (!leg.is_active() && leg.local_bindings.empty() && leg.inherited_negotiations.empty() &&
       !leg.has_open_side()) {
-    // A delayed HEP copy can be of this leg, or of another that has its Call-ID or names it.
-    const bool awaits_copies =
-        leg.start != 0 && state.get_leg_table_use().get_utilization() <= 0.5 &&
-        (leg.has_late_copy || !state.has_all_copies(leg.last_signaling_time) ||
-         std::ranges::any_of(leg.gaps, &OpenGap::can_be_disproved) || (leg.parents.empty() && names_unknown_parent(leg)));
     return std::max(
         std::max(leg.last_signaling_time, leg.subscription_end) +
-            (awaits_copies ? kMaxRingingTime : kEndedLegTimeout),
+            (may_get_late_copy(state, leg) ? kMaxRingingTime : kEndedLegTimeout),
         leg.ended_bindings.empty() ? 0 : get_retention_end(state, leg, leg.ended_bindings.back()));
   }
   // A loss of signaling may have hidden the answer.

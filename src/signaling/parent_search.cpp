@@ -459,8 +459,7 @@ bool names_unknown_parent(const Leg& leg) {
 }
 
 bool awaits_late_copies(const TrackerState& state, const Leg& child, const Leg& parent, const LinkKey& key) {
-  if (!names_call_id(key.rule) || !parent.is_started_by_copy || child.is_started_by_copy)
-    return false;
+  if (!names_call_id(key.rule) || !parent.is_started_by_copy || child.is_started_by_copy) return false;
   const auto follows_time = [&](Timestamp time) {
     return TimeRange{-kOrderingMargin, kForwardingWindow}.contains(child.start - time);
   };
@@ -471,12 +470,14 @@ bool awaits_late_copies(const TrackerState& state, const Leg& child, const Leg& 
     const Leg* other = state.legs.find_leg(id);
     return other && other->ancestry.depth == 0 && other->start < child.start - kForwardingWindow;
   };
-  const bool follows_copy = follows_time(invite_time.latest) && std::ranges::none_of(parent.unproved_children, is_earlier_child);
+  const bool follows_copy =
+      follows_time(invite_time.latest) && std::ranges::none_of(parent.unproved_children, is_earlier_child);
   // Of several calls with the Call-ID, only a matching start selects one whose times prove nothing.
   if (parent.has_late_copy && (is_reused || follows_copy))
     return !follows_copy && (follows_time(invite_time.latest) || !follows_time(invite_time.timestamp));
   // If another call turns out to have the Call-ID, shed_overlapping_calls undoes the link.
-  if (state.has_all_copies(child.start) || (!is_reused && state.now >= child.start + kAssumedHepDelay)) return false;
+  if (state.has_all_copies(child.start) || (!is_reused && state.now >= child.start + kAssumedHepDelay))
+    return false;
   if (parent.get_answer_time() != 0) return parent.last_send_time < child.start;
   return parent.has_late_copy && parent.last_send_time + kForwardingWindow < child.start;
 }

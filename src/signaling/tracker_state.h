@@ -65,7 +65,7 @@ struct TrackerState {
   HepCoverageBySender hep_coverage;  // At the latest tick.
   // For SipInput::report_hidden_delay. It is empty between two packets.
   std::vector<std::pair<uint32_t, Timestamp>> hidden_delays;
-  Timestamp last_copy_time = 0;      // The nominal time of the latest HEP copy in a leg.
+  Timestamp last_copy_time = 0;  // The nominal time of the latest HEP copy in a leg.
   linking::LinkHistory link_history;
   RemovedLegs removed_legs;
   TrackerStatistics statistics;
