@@ -7,16 +7,16 @@ media when a delay or a stall exceeded it, even with a right clock. Each fix to 
 a sender's coverage: a watermark before which all copies have arrived, and the outages in which their times prove nothing. Only evidence advances the watermark.
 `attribution/late_bindings` is the one rule for media in an outage, and `signaling/late_reuse` sheds calls with one Call-ID that have exchanged legs.
 
-**Method.** 2,500 scenarios of `test_split_random_hep.py`, in which two to four calls reuse ports within seconds. A quarter have a stall of 20 to 90 s, and half have
+**Method.** 3,000 scenarios, with seeds that no fix was tuned on, of `test_split_random_hep.py`, in which two to four calls reuse ports within seconds. A quarter have a stall of 20 to 90 s, and half have
 captured TLS records. "Wrong" counts a mixed dump, a packet outside its gaps, and a call that is split or not listed.
 
 | Scenarios | Count | Wrong before | Wrong now | Packets kept before | Now |
 |---|---|---|---|---|---|
-| Unique Call-IDs, right clock | 855 | 213 | 4 | 91% | 90% |
-| Unique Call-IDs, wrong clock | 1,127 | 138 | 3 | 83% | 76% |
-| One Call-ID and From tag | 518 | 135 | 13 | 70% | 66% |
+| Unique Call-IDs, right clock | 1,076 | 287 | 0 | 89% | 87% |
+| Unique Call-IDs, wrong clock | 1,303 | 162 | 2 | 81% | 74% |
+| One Call-ID and From tag | 621 | 151 | 10 | 67% | 62% |
 
-Two of the remaining 20 have a foreign packet, both from the first limit below. Eight list fewer shed calls than there were, and ten split a call.
+One of the remaining 12 has a foreign packet: a constant Call-ID, a clock that is 21 s fast and a stall of 48 s. Six list fewer shed calls than there were, and five split a call.
 
 | Option | Result |
 |---|---|

@@ -37,7 +37,8 @@ bool may_get_late_copy(const TrackerState& state, const Leg& leg) {
   if (leg.start == 0 || state.get_leg_table_use().get_utilization() > 0.5) return false;
   const Leg* parent = leg.parents.empty() ? nullptr : state.legs.find_leg(leg.parents[0]);
   return leg.has_late_copy || (parent ? parent->has_late_copy : names_unknown_parent(leg)) ||
-         !state.has_all_copies(leg.last_signaling_time) || std::ranges::any_of(leg.gaps, &OpenGap::can_be_disproved);
+         !state.has_all_copies(leg.last_signaling_time) ||
+         std::ranges::any_of(leg.gaps, &OpenGap::can_be_disproved);
 }
 
 Timestamp get_expiry_time(const TrackerState& state, const Leg& leg) {
