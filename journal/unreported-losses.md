@@ -16,6 +16,8 @@ up to 70% of the messages or packets, all that a host sends, or up to three inte
 | A call without a captured BYE takes the next one's media | Any stream of its party's host was its own | A new sender on new addresses, after the call's media has stopped, waits for a later message of the call |
 | A call that has just ended takes the next one's media | A stream may start within 2 s after the end | Not in both directions: the party that ended the call knows that |
 | Early media behind a NAT is lost without a gap | Its only SDP is missing | An unbound stream with the host of such an offer gives a gap |
+| The next call's media joins a call without a BYE that has its identifiers | Their bindings were those of one call, and the earlier offer ended just as the later stream did | An inherited binding is of another call, and only a message of its own call dates the end of an offer |
+| A proxy's forwarded INVITE joins an open call | It counted as the next attempt of a B2BUA | A proxy would keep a known Via |
 | A fragment is in the previous call | It had the time of its first packet, or spanned two relay sessions | Its time is not before its call, and it ends with a session |
 
 ## What failed
@@ -23,6 +25,7 @@ up to 70% of the messages or packets, all that a host sends, or up to three inte
 - Treating every implied message as a signaling loss of the node was rejected by reasoning. At 1,500 calls/s and 0.01% loss, the evidence coverage would have a hole every 2 s.
 - Treating each further relay session as another call in attribution withheld the early media of a failover in a recorded carrier call. Only a pause of 0.2 s with open bindings from SIP does that now.
 - Separating a relay session 0.2 s after its call's end in the index, instead of 2 s, fixed 2 seeds of 300.
+- Withholding a relay's answer with a new tag once all bindings from SIP had ended withheld that of a callee over TLS. The session must be deleted too.
 - A duplicate that a proxy sends to a collector is an INVITE without a response on its hop. The response of another hop with its Via branch now counts.
 
 ## What no capture decides
@@ -38,5 +41,5 @@ Bracketed messages are missing.
 
 ## What remains
 
-Of 1,600 inputs (seeds 0 to 99), 39 still fail: 3 with unique identifiers, and 36 in which a device repeats its Call-ID and From tag. Each lacks several
-messages of two consecutive calls. Most are a relay session that the index gives to the previous call, because it starts under 2 s after that call's last message or offer.
+Of 1,600 inputs (seeds 0 to 99), 27 still fail: 3 with unique identifiers, and 24 in which a device repeats its Call-ID and From tag. Each lacks several
+messages of two consecutive calls. In most, relay commands of the later call join the earlier one, of which the proxy has seen no end.

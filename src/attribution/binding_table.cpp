@@ -123,6 +123,8 @@ Timestamp BindingTable::find_reuse_time(const CallReference& call) const {
   if (entry == bindings_by_leg_.end()) return time;
   for (const MediaBinding* other : entry->second.bindings) {
     if (other->call.reuse_time <= call.time) time = std::max(time, other->call.reuse_time);
+    if (other->is_inherited && other->range.start < call.call_start - kTimeTolerance)
+      time = std::max(time, call.call_start - kTimeTolerance);
     if (other->has_peer() && other->range.end <= call.call_start)
       time = std::max({time, other->range.end, call.call_start - kTimeTolerance});
   }

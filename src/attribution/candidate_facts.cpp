@@ -191,9 +191,13 @@ Timing CandidateInspector::find_timing(bool follows_other_call) const {
                : find_timing_after_end();
   }
   if (is_offer_superseded()) return Timing::kSuperseded;
-  // The offerer can have given up at any time before the timeout.
-  if (has_offer_timed_out() && context_.run_start > binding.range.start + kAnswerWindow &&
-      !follows_other_call)
+  // The offerer can have given up at any time before the timeout, or before the next call with its
+  // identifiers.
+  const bool is_offer_abandoned = binding.is_offer() && binding.has_local() && !binding.is_relay_port &&
+                                  binding.range.end == last_binding_end_ &&
+                                  last_binding_end_ != kMaxTimestamp && !binding.is_ended_by_message;
+  if ((has_offer_timed_out() || is_offer_abandoned) &&
+      context_.run_start > binding.range.start + kAnswerWindow && !follows_other_call)
     return Timing::kUnknown;
   const Timestamp call_start = context_.bindings.find_call_start(binding);
   const bool is_older = context_.run_start < call_start - kTimeTolerance;

@@ -217,9 +217,9 @@ class InstanceComparison {
     Sender result = Sender::kUnrelated;
     for (const Instance& instance : call_) {
       // Another node has the transactions that it has sent for its call.
-      const bool is_current = (is_open(instance) || instance.has_open_side) &&
-                              !may_have_missed_end(instance) &&
-                              (is_on_same_node(instance) || instance.host != sender);
+      const bool is_current =
+          (is_open(instance) || instance.has_open_side) && !may_have_missed_end(instance) &&
+          (is_on_same_node(instance) ? later_.may_be_from_b2bua : instance.host != sender);
       for (const Instance::Attempt& attempt : instance.attempts) {
         if (is_current && attempt.destination == sender && attempt.source != sender &&
             (attempt.end == 0 ? !is_setup_over() || answer_time_ != 0

@@ -32,6 +32,9 @@ struct Instance {
   std::string_view to_number;
   bool is_deleted = false;  // Only its times and identifiers are known.
   bool has_invite = false;
+  // Its INVITE can be that of a B2BUA which continues a call on `node`. A proxy would keep a known Via, and a
+  // published instance is one that its node has not joined.
+  bool may_be_from_b2bua = false;
   bool has_open_side = false;           // As in LegRecord.
   bool lacks_accepted_request = false;  // See LegRecord.has_accepted_request.
   Timestamp start = 0;

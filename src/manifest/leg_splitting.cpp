@@ -208,9 +208,11 @@ std::optional<Timestamp> find_start_after_unseen_offer(const CallLeg& leg, const
   const pb::Record& previous = *sessions.back();
   const auto has_seen_offer = [&](const pb::Record* state) {
     return state->node() == previous.expectation().expected_node() &&
-           state->leg_state().signaling_loss_end() < previous.time();
+           state->leg_state().signaling_loss_end() < previous.time() &&
+           state->leg_state().start() <
+               previous.time() + (state->leg_state().is_start_missed() ? kForkWindow : kTailDuration);
   };
-  const bool is_unseen = leg.scope.contains(previous.time()) && previous.time() < start - kForkWindow &&
+  const bool is_unseen = leg.scope.contains(previous.time()) && previous.time() < start - kSecond &&
                          std::ranges::none_of(leg.states, has_seen_offer);
   return is_unseen ? std::optional(start) : std::nullopt;
 }

@@ -251,6 +251,28 @@ Leg& select_call_of_offer(TrackerState& state, Leg& leg) {
   return leg;
 }
 
+bool is_of_unseen_call(const TrackerState& state, const Leg& leg, const RelayMessage& command) {
+  if (command.media.empty() || leg.is_started_by_copy || leg.copy_evidence.has_copy) return false;
+  if (command.to_tag.empty()) {
+    // A proxy's offers after the answer have both tags.
+    const auto is_proxied = [](const Attempt& attempt) { return attempt.side == 0 && !attempt.is_pending(); };
+    return command.operation == RelayOperation::kOffer && leg.has_sip && leg.is_transit &&
+           leg.children.empty() && leg.get_answer_time() != 0 &&
+           state.now > leg.last_signaling_time + kMaxFailoverDelay &&
+           std::ranges::all_of(leg.get_attempts(), is_proxied);
+  }
+  const auto is_known = [&](const std::string& tag) {
+    const uint64_t tag_hash = state.make_token_key(tag);
+    return std::ranges::count(leg.callee_tag_hashes, static_cast<uint32_t>(tag_hash)) != 0 ||
+           std::ranges::count(leg.get_dialogs(), tag_hash, &Dialog::tag_hash) != 0;
+  };
+  if (is_known(command.to_tag) || is_known(command.from_tag)) return false;
+  if (leg.has_sip) return leg.get_end() != 0 && leg.get_end_reason() == EndReason::kBye;
+  // An open session can get the answer of a callee whose SIP is encrypted.
+  return has_sip_ended(leg) && leg.relay_sdp_time != 0 && leg.get_negotiations().empty() &&
+         state.now > leg.last_signaling_time + kMaxFailoverDelay;
+}
+
 Leg& select_call_of_peer_item(TrackerState& state, Leg& leg, NodeId sender, Timestamp call_start) {
   if (is_superseded(leg, call_start)) return restart_leg(state, leg);
   separate_control_session(state, leg, sender, call_start);

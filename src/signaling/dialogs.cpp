@@ -27,8 +27,8 @@ dialog::DialogEvent make_dialog_event(const TrackerState& state, const Leg& leg,
           .is_transit = leg.is_transit,
           .is_start_missed = leg.is_start_missed,
           .has_started_in_dialog = leg.first_tag_hash != 0,
-          .may_have_missed_answer =
-              leg.start < state.signaling_loss_end || (is_unanswered_bye && has_address_moved(state, leg)),
+          .may_have_missed_answer = leg.is_start_missed || leg.start < state.signaling_loss_end ||
+                                    (is_unanswered_bye && has_address_moved(state, leg)),
           .expects_all_messages = !leg.is_start_missed && !hop.is_hep_copy && !hop.has_floating_local_end() &&
                                   leg.admission != Admission::kShed && get_loss_end(state, leg) <= leg.start};
 }

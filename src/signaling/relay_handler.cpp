@@ -38,16 +38,6 @@ bool has_unannounced_port(const TrackerState& state, const Leg& leg, const std::
   return std::ranges::any_of(media, is_unannounced);
 }
 
-// True if `command` names another dialog after the end of `leg`. The capture lacks the SIP of its call.
-bool is_of_unseen_call(const TrackerState& state, const Leg& leg, const RelayMessage& command) {
-  const auto is_known = [&](const std::string& tag) {
-    return std::ranges::count(leg.callee_tag_hashes, static_cast<uint32_t>(state.make_token_key(tag))) != 0;
-  };
-  return leg.has_sip && leg.get_end_reason() == EndReason::kBye && leg.get_end() != 0 &&
-         !leg.is_started_by_copy && !command.media.empty() && !command.to_tag.empty() &&
-         !is_known(command.to_tag) && !is_known(command.from_tag);
-}
-
 // Gives each call on this node a gap for the present packet.
 void report_withheld_message(TrackerState& state) {
   pb::Loss& loss = state.output.losses.emplace_back();

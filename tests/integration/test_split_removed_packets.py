@@ -57,11 +57,18 @@ def find_violations(directory, flows=()):
             yield f"{name} lacks {len(lost)} packets outside its gaps, such as {lost[0]}"
 
 
+# Each failed for a cause that the default seeds do not have.
+REGRESSIONS = {("server", "reused", "messages", 41), ("server", "reused", "intervals", 75),
+               ("server", "reused", "intervals", 19), ("relay", "reused", "intervals", 35),
+               ("relay", "reused", "intervals", 40), ("relay", "reused", "messages", 65),
+               ("relay", "reused", "messages", 84), ("relay", "reused", "packets", 54)}
+
+
 def list_cases():
     cases = {(layout, identifiers, removal, seed) for layout in ("server", "relay")
              for identifiers in ("unique", "reused") for removal in FILTERS for seed in range(SEED_COUNT)}
     return [pytest.param(*case, marks=[EXPECTED_FAILURE] * (case in OPEN_FAILURES))
-            for case in sorted(cases.union(OPEN_FAILURES))]
+            for case in sorted(cases.union(OPEN_FAILURES, REGRESSIONS))]
 
 
 @pytest.mark.parametrize(("layout", "identifiers", "removal", "seed"), list_cases())
