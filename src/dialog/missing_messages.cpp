@@ -41,12 +41,16 @@ const Attempt* find_unanswered_attempt(const DialogState& state, const DialogEve
   return unanswered && !is_rejected && rejected_number <= unanswered->sequence_number ? unanswered : nullptr;
 }
 
-bool has_request(const DialogState& state, uint64_t transaction) {
+// Some devices do not copy the Via branch to a response.
+bool has_request(const DialogState& state, const DialogEvent& event) {
   const auto is_request = [&](const Attempt& attempt) {
-    return attempt.transaction == transaction && attempt.has_request;
+    const bool has_same_sequence =
+        event.requester == DialogRole::kCaller && attempt.sequence_number == event.message.sequence_number &&
+        attempt.source_host == event.hop.source.host && attempt.destination == event.hop.destination.endpoint;
+    return attempt.has_request && (attempt.transaction == event.transaction || has_same_sequence);
   };
   return std::ranges::any_of(state.get_attempts(), is_request) ||
-         std::ranges::count(state.get_requests(), static_cast<uint32_t>(transaction),
+         std::ranges::count(state.get_requests(), static_cast<uint32_t>(event.transaction),
                             &DialogRequest::transaction) != 0;
 }
 
@@ -67,9 +71,8 @@ std::optional<uint32_t> find_missing_key(const DialogState& state, const DialogE
   const bool follows_offer =
       message.method == kInvite || (message.method == kUpdate && !event.description.media.empty());
   if (follows_offer && !message.is_request()) {
-    const uint64_t transaction = event.transaction;
-    return message.status >= 300 || has_request(state, transaction) ? std::nullopt
-                                                                    : std::optional<uint32_t>(transaction);
+    return message.status >= 300 || has_request(state, event) ? std::nullopt
+                                                              : std::optional<uint32_t>(event.transaction);
   }
   if (event.tag_hash == 0 || (message.method != kAck && message.method != kBye)) return std::nullopt;
   const Attempt* attempt = find_unanswered_attempt(state, event);

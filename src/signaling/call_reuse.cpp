@@ -49,6 +49,22 @@ bool is_sent_for_open_side(const TrackerState& state, const Leg& leg, const Hop&
          });
 }
 
+// True if `message` answers a pending INVITE on its hop, although it has another Via branch. Some devices do
+// not copy that, which shows in a response that comes too soon for a rejection and another INVITE.
+bool is_response_with_other_branch(const TrackerState& state, const Leg& leg, const SipMessage& message,
+                                   const Hop& hop) {
+  if (message.is_request() || message.method != SipMethod::kInvite) return false;
+  const Attempt* invite = nullptr;
+  for (const Attempt& attempt : leg.get_attempts()) {
+    if (!attempt.is_pending() || attempt.sequence_number != message.sequence_number ||
+        attempt.source_host != hop.destination.host || attempt.destination_host != hop.source.host)
+      continue;
+    if (invite && !attempt.has_request) return true;
+    if (attempt.has_request) invite = &attempt;
+  }
+  return invite && state.now <= invite->start + kForwardingWindow;
+}
+
 // True if `message` is no initial INVITE, and needs no comparison with `leg`.
 bool is_known_to_continue(const TrackerState& state, const Leg& leg, const SipMessage& message,
                           const Hop& hop) {
@@ -60,6 +76,7 @@ bool is_known_to_continue(const TrackerState& state, const Leg& leg, const SipMe
   // The HEP copies of one hop can follow all messages of another.
   return leg.has_open_side() || hop.is_hep_copy || is_known(message.to_tag) || is_known(message.from_tag) ||
          (message.to_tag.empty() && message.method != SipMethod::kInvite) ||
+         is_response_with_other_branch(state, leg, message, hop) ||
          (leg.get_end() == 0 && std::ranges::count(leg.get_attempts(), get_transaction(state, message),
                                                    &Attempt::transaction) != 0);
 }

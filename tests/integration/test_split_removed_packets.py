@@ -117,3 +117,15 @@ def test_bye_in_an_early_dialog_gives_no_gap(tmp_path):
     dialog.send_message(5, "INVITE", 487)
     dialog.send_message(5.01, "ACK")
     dialog.capture.assert_dumps(tmp_path)
+
+
+def test_responses_with_other_via_branches_stay_in_their_call(tmp_path):
+    dialog = Dialog(LabelledCapture(), "call", CALLER, SERVER)
+    dialog.send_message(0, "INVITE", media=(CALLER, 4000))
+    for time, status, to_tag in (0.01, 100, "first"), (3, 180, "second"), (5, 200, "second"):
+        dialog.branch, dialog.to_tag = f"other-{status}", to_tag
+        dialog.send_message(time, "INVITE", status, (SERVER, 30000) if status == 200 else None)
+    dialog.send_message(5.02, "ACK")
+    dialog.capture.send_audio("call", 5.05, 8, (CALLER, 4000), (SERVER, 30000))
+    dialog.send_bye(8)
+    dialog.capture.assert_dumps(tmp_path)
