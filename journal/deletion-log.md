@@ -49,6 +49,6 @@ nodes must therefore stay unregistered for the whole shorter retention.
 **Replicas that start cut off.** A replica asked for the logs once, at its start, and took the failures as final. The test of a late rollback failed for some random sequences, which showed that. It now asks again
 whenever it first reaches a peer. Asking once the shard had been compared was tried first, and delayed a restart beside a dead peer by a second.
 
-**Erasure of late records** waited for every sniffer, because any may hold the INVITE of a later call with the same identifiers. Skipping the nodes that carry only media made
-`ChildOfALaterCallWithTheDeletedLegIdIsNotErased` fail: such a node can get its first INVITE while it is cut off. They are now awaited for 15 minutes. A node with SIP is awaited until it
-returns or is decommissioned, because hidden records can wait and erased ones cannot return.
+**Erasure of late records** waits for every sniffer, because any may hold the INVITE of a later call with the same identifiers. Skipping the nodes that carry only media made
+`ChildOfALaterCallWithTheDeletedLegIdIsNotErased` fail: such a node can get its first INVITE while it is cut off. A timeout of 15 minutes only made that loss rarer, and was removed again. Every
+sniffer is awaited until it returns or is decommissioned, because hidden records can wait and erased ones cannot return.

@@ -16,11 +16,6 @@ constexpr Duration kRetryDelay = 2 * kSecond;
 constexpr Duration kMaxRetryDelay = 30 * kSecond;
 constexpr Duration kKeepRetryDelay = 10 * kSecond;
 constexpr Duration kErasureRetryDelay = 10 * kSecond;
-// An erasure waits this long for a node that has had no SIP. It matters only if its first INVITE has the
-// identifiers of the deleted call.
-constexpr Duration kMediaNodeTimeout = 15 * kMinute;
-// The coverage of this time shows what a sniffer carried before a long outage.
-constexpr Duration kMaxTrafficAge = 30 * kDay;
 // Below kTailDuration, so that a call that ends directly after one check is checked again in time.
 constexpr Duration kOpenCallCheckInterval = 30 * kSecond;
 constexpr Duration kPromisedSealDelay = 60 * kSecond;
@@ -87,29 +82,12 @@ Task<> Sealer::update_complete_time() {
     sniffers.push_back(node.name());
     std::ranges::move(list_recent_coverage_keys(node.name(), now), std::inserter(keys, keys.end()));
   }
-  const auto find_history = [this](const CoverageSnapshot& snapshot, const std::string& node) {
-    const CoverageTable& table = snapshot.timelines.get_table(context_.clock.get_timeline());
-    const auto entry = table.find(node);
-    return entry == table.end() || entry->second.entries.empty() ? nullptr : &entry->second;
-  };
-  StatusOr<CoverageSnapshot> coverage = co_await reader_.read_coverage(keys, kAllShards);
-  const size_t recent_key_count = keys.size();
-  for (const std::string& node : sniffers) {
-    if (!coverage.ok() || find_history(*coverage, node)) continue;
-    for (int64_t day = (now - kMaxTrafficAge) / kDay; day <= now / kDay; ++day)
-      keys.insert(make_coverage_key(day, node));
-  }
-  if (keys.size() > recent_key_count) coverage = co_await reader_.read_coverage(std::move(keys), kAllShards);
+  const StatusOr<CoverageSnapshot> coverage = co_await reader_.read_coverage(std::move(keys), kAllShards);
   if (coverage.ok()) {
     const CoverageTable& table = coverage->timelines.get_table(context_.clock.get_timeline());
     Timestamp time = now;
-    for (const std::string& node : sniffers) {
-      const CoverageHistory* history = find_history(*coverage, node);
-      const bool has_only_media = history && find_traffic(*history) == pb::Coverage::MEDIA;
-      time =
-          std::min(time, std::max(CallCoverage(table, node, kMaxTimestamp, kAllShards).get_published_until(),
-                                  has_only_media ? now - kMediaNodeTimeout : 0));
-    }
+    for (const std::string& node : sniffers)
+      time = std::min(time, CallCoverage(table, node, kMaxTimestamp, kAllShards).get_published_until());
     // A node can get an INVITE this much later than the traffic that it caused, as a HEP copy or a
     // retransmission.
     complete_until_ = time - kTailDuration;

@@ -1,6 +1,5 @@
 #include <gtest/gtest-spi.h>
 
-#include "index/quorum_client.h"
 #include "index/row.h"
 #include "index/rpc_methods.h"
 #include "index/tombstones.h"
@@ -296,32 +295,7 @@ TEST_F(LateLegDeletionTest, ErasureWaitsForAnUnreachableSniffer) {
   EXPECT_FALSE(has_record("index1", leg));
 }
 
-TEST_F(LateLegDeletionTest, ErasureStopsWaitingForNodesThatCarryOnlyMedia) {
-  publish_calls("earlier", 1);
-  cluster->run_for(10 * kSecond);
-  get_node("relay").lose_power();
-  // Its only coverage is of several days ago.
-  pb::NodeInfo info;
-  info.set_name("spare");
-  info.set_is_sniffer(true);
-  const Timestamp time = cluster->get_time() - 3 * kDay;
-  pb::Coverage coverage = make_test_coverage("spare", {time, time + kMinute});
-  coverage.set_traffic(pb::Coverage::MEDIA);
-  cluster->add_node(info, [](NodeContext& /*context*/) { return std::make_shared<int>(); }).lose_power();
-  std::vector<pb::Row> rows = {make_row(make_coverage_key(time / kDay, "spare"), "")};
-  append_value(*rows[0].mutable_values(), coverage.SerializeAsString());
-  QuorumClient quorum(get_node("client").get_context(), kSecond);
-  ASSERT_EQ(run_task(quorum.write_rows(rows, kAllShards)).error, absl::OkStatus());
-  cluster->run_for(10 * kSecond);
-  const TestLeg child = make_leg("child");
-  publish_child(child, leg);
-  cluster->run_for(16 * kMinute);
-  EXPECT_FALSE(has_record("index1", child));
-}
-
-TEST_F(LateLegDeletionTest, KnownIssueErasureWaitsForASignalingNodeThatIsDown) {
-  get_publisher("relay").publish_record(make_leg("other").make_state("relay"));
-  cluster->run_for(10 * kSecond);
+TEST_F(LateLegDeletionTest, KnownIssueErasureWaitsForASnifferThatIsDown) {
   get_node("relay").lose_power();
   const TestLeg child = make_leg("child");
   publish_child(child, leg);
@@ -329,7 +303,7 @@ TEST_F(LateLegDeletionTest, KnownIssueErasureWaitsForASignalingNodeThatIsDown) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_record("index1", child)), "has_record");
 }
 
-TEST_F(LateLegDeletionTest, KnownIssueLaterCallIsErasedIfItsInviteIsTheFirstOfAMediaNodeThatIsCutOff) {
+TEST_F(LateLegDeletionTest, LaterCallIsNotErasedIfItsInviteIsTheFirstOfAMediaNodeThatIsCutOffForLong) {
   cluster->set_node_isolated("relay", true);
   cluster->run_for(10 * kSecond);
   const TestLeg later = make_leg(leg.call_id);
@@ -339,8 +313,7 @@ TEST_F(LateLegDeletionTest, KnownIssueLaterCallIsErasedIfItsInviteIsTheFirstOfAM
   cluster->run_for(16 * kMinute);
   cluster->set_node_isolated("relay", false);
   cluster->run_for(kMinute);
-  const size_t call_count = find_calls("child").value().size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call_count, 1u), "call_count");
+  EXPECT_EQ(find_call("child").legs_size(), 2);
 }
 
 TEST_F(LateLegDeletionTest, ChildOfALaterCallWithTheDeletedLegIdIsNotErased) {
