@@ -14,7 +14,7 @@ namespace {
 constexpr Duration kRangeReadTimeout = 4 * kSecond;
 constexpr Duration kSuspectedSegmentTimeout = 700 * kMillisecond;
 constexpr Duration kPieceReadTimeout = 10 * kSecond;
-// If no holder of a local group answers for this long, a reconstruction also reads the other groups.
+// If none of its first sources answers for this long, a reconstruction also reads the other chunks.
 constexpr Duration kSlowRangeGroupTimeout = 100 * kMillisecond;
 constexpr Duration kSlowPieceGroupTimeout = 3 * kSecond;
 constexpr int kSlowGroupRoundTripCount = 3;
@@ -71,7 +71,12 @@ Task<StatusOr<SharedBytes>> read_from_node(NodeContext& context, ChunkRead read,
           : context.peers.call_rpc(holder, kReadPieces, {request, {SharedBytes()}}, kPieceReadTimeout);
   const StatusOr<ChunkBytes> response = co_await call;
   if (!response.ok()) co_return add_context(response.status(), "holder " + holder);
-  if (!is_valid_response(read, *response))
+  // The checksums of a repair's pieces would take a ninth of the event loop's time.
+  const auto validate = [&] { return is_valid_response(read, *response); };
+  const bool is_valid = read.mode == ChunkRead::Mode::kRange
+                            ? validate()
+                            : co_await run_in_worker(context.loop, WorkerPool::kCompute, validate);
+  if (!is_valid)
     co_return absl::DataLossError(fmt::format("holder {} sent a malformed response", holder));
   co_return response->attachments[0];
 }
@@ -93,6 +98,18 @@ ChunkSet select_unsuspected_chunks(const NodeContext& context, const pb::Segment
   for (size_t index = 0; const std::string& holder : segment.holders())
     chunks[index++] = !context.peers.is_suspected(holder);
   return chunks;
+}
+
+// The chunks to read first. A client's read takes the whole group, so that it waits for the fastest only.
+ChunkSet select_first_sources(const NodeContext& context, const ChunkRead& read) {
+  const ErasureCode code = get_code(*read.segment);
+  const ChunkSet group = get_group_chunks(code, read.chunk_index).reset(read.chunk_index);
+  ChunkSet sources = group & select_unsuspected_chunks(context, *read.segment);
+  if (!can_reconstruct(code, sources, read.chunk_index)) return get_all_chunks(code);
+  if (read.mode == ChunkRead::Mode::kRange) return group;
+  for (size_t index = code.chunk_count; code.group_count <= 1 && sources.count() > code.data_count;)
+    sources.reset(--index);
+  return sources;
 }
 
 }  // namespace
@@ -124,8 +141,7 @@ Task<StatusOr<SharedBytes>> reconstruct_from_peers(NodeContext& context, ChunkRe
       reads.add_task(attach_index(index, read_from_holder(context, std::move(source_read))));
     }
   };
-  const ChunkSet group = get_group_chunks(code, read.chunk_index).reset(read.chunk_index);
-  request_chunks((group & ~select_unsuspected_chunks(context, *read.segment)).none() ? group : unrequested);
+  request_chunks(select_first_sources(context, read));
   const Duration slow_group_timeout =
       (read.mode == ChunkRead::Mode::kRange ? kSlowRangeGroupTimeout : kSlowPieceGroupTimeout) +
       kSlowGroupRoundTripCount * context.peers.get_site_round_trip(read.segment->holders(read.chunk_index));

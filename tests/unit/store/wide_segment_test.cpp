@@ -139,6 +139,17 @@ TEST(WideSegmentTest, RepairReadsUnder20BytesPerLostByte) {
   EXPECT_TRUE(stored.are_all_readable());
 }
 
+TEST(WideSegmentTest, RepairWithoutGroupsReadsOnlyAsManyChunksAsHoldData) {
+  StoreCluster cluster(12);
+  StoredSegments stored(cluster);
+  const pb::Segment segment = stored.add_segment({9, 11}, 10'000);
+  stored.restart_stores();
+  erase_disk(cluster.get_node(segment.holders(0)));
+  cluster.run_for(kMinute);
+  EXPECT_EQ(cluster.sum_metric("store_rebuilt_chunks_total"), 1);
+  EXPECT_EQ(cluster.get_links().request_counts["repair.read_pieces"], 1 + 9);
+}
+
 TEST(WideSegmentTest, ReadDoesNotWaitForASilentMemberOfTheGroup) {
   StoreCluster cluster(64);
   StoredSegments stored(cluster);
