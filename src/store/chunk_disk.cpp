@@ -12,6 +12,8 @@ constexpr char kProbePath[] = "cluster/disk-probe";
 constexpr uint64_t kReservedDiskDivisor = 32;
 constexpr Duration kSlowWriteDuration = kSecond;
 constexpr Duration kStalledWriteDuration = 10 * kSecond;
+// Exceeds the time in which the kernel resets a SCSI device.
+constexpr Duration kHungJobDuration = 2 * kMinute;
 // A disk that always has a pending write still gets its repairs and its scrub.
 constexpr Duration kMaxYieldDuration = 500 * kMillisecond;
 
@@ -90,6 +92,13 @@ Status ChunkDisk::check_write_progress() const {
   if (get_write_delay() < kStalledWriteDuration) return absl::OkStatus();
   return absl::DeadlineExceededError(
       fmt::format("disk is stalled: a write has been pending for {} s", get_write_delay() / kSecond));
+}
+
+Status ChunkDisk::check_job_progress() const {
+  if (running_job_starts_.empty() || loop_.get_monotonic_time() < *running_job_starts_.begin() + kHungJobDuration)
+    return absl::OkStatus();
+  return absl::DeadlineExceededError(
+      fmt::format("disk hangs: an operation has been pending for over {} s", kHungJobDuration / kSecond));
 }
 
 bool ChunkDisk::is_responsive() const {

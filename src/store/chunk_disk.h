@@ -59,6 +59,8 @@ class ChunkDisk {
   Status check_errors() const;
   // Returns an error if a write has been pending for so long that the disk counts as stalled.
   Status check_write_progress() const;
+  // Returns an error if a job has run for so long that the disk counts as failed.
+  Status check_job_progress() const;
   bool accepts_chunks() const { return use_ != Use::kReadOnlyDataDirectory && loaded_id_.ok(); }
   // True unless it has failed, lags or has only unreadable chunks.
   bool is_responsive() const;
@@ -77,7 +79,9 @@ class ChunkDisk {
                                                   Job job) {
     while (running_count >= max_count) co_await job_finished_.wait_for_notification();
     ++running_count;
+    const auto start = running_job_starts_.insert(loop_.get_monotonic_time());
     auto result = co_await run_in_worker(loop_, pool, std::move(job));
+    running_job_starts_.erase(start);
     --running_count;
     job_finished_.notify_all();
     co_return result;
@@ -91,6 +95,7 @@ class ChunkDisk {
   DiskSpace space_;
   Status write_status_;
   std::multiset<Timestamp> pending_write_starts_;  // Monotonic.
+  std::multiset<Timestamp> running_job_starts_;  // Monotonic.
   size_t running_job_count_ = 0;
   size_t running_read_count_ = 0;
   Condition job_finished_;

@@ -58,6 +58,7 @@ ChunkStore::ChunkStore(NodeContext& context, const std::vector<StoreDirectory>& 
 
 Task<bool> ChunkStore::load_disk(ChunkDisk& disk) {
   StatusOr<std::string> id = co_await disk.read_label(context_.name);
+  if (!disk.get_loaded_id().ok() && !disk.check_job_progress().ok()) co_return false;
   if (id.ok() && id == disk.get_loaded_id()) co_return false;
   // A lack of file descriptors or memory says nothing about a loaded disk.
   if (absl::IsResourceExhausted(id.status()) && disk.get_loaded_id().ok()) co_return false;
@@ -66,13 +67,18 @@ Task<bool> ChunkStore::load_disk(ChunkDisk& disk) {
       id = absl::FailedPreconditionError("it is the same disk as " + other.get_name());
   }
   const bool had_chunks = disk.chunk_count > 0;
-  for (const std::shared_ptr<Chunk>& chunk : list_chunks(disk)) forget_chunk(chunk->name.id);
-  disk.set_loaded_id(id);
+  unload_disk(disk, id.ok() ? absl::UnavailableError("loading") : id.status());
   if (!id.ok()) co_return had_chunks;
+  disk.set_loaded_id(id);
   const Status status = co_await list_chunk_files(disk);
   if (!status.ok()) disk.set_loaded_id(status);
   co_await disk.refresh_space();
   co_return had_chunks || status.ok();
+}
+
+void ChunkStore::unload_disk(ChunkDisk& disk, Status reason) {
+  for (const std::shared_ptr<Chunk>& chunk : list_chunks(disk)) forget_chunk(chunk->name.id);
+  disk.set_loaded_id(std::move(reason));
 }
 
 Task<Status> ChunkStore::list_chunk_files(ChunkDisk& disk) {

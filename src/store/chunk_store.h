@@ -37,6 +37,8 @@ class ChunkStore {
   // Lists the chunk files of a disk that is not loaded or has been replaced, in place of its previous chunks.
   // Returns true if it has added or removed any, or loaded the disk.
   Task<bool> load_disk(ChunkDisk& disk);
+  // Removes the disk's chunks from the inventory, so that they count as lost until load_disk succeeds.
+  void unload_disk(ChunkDisk& disk, Status reason);
   // Verifies the chunks that may have been open when this disk was last written. They can lack pieces without
   // being a page shorter.
   Task<> verify_recent_chunks(ChunkDisk& disk);

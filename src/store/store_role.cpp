@@ -73,6 +73,7 @@ class StoreRole final : public Role {
         [this] { return !unlisted_disks_.contains(&chunks_.get_disks().front()); });
     register_chunk_handlers();
     context_.loop.spawn_task(sample_disk_usage());
+    if (chunks_.get_disks().size() > 1) context_.loop.spawn_task(unload_hung_disks());
     auditor_.start_serving();
     start_chunk_maintenance(context_, catalog_, chunks_);
     is_serving_ = true;
@@ -108,6 +109,22 @@ class StoreRole final : public Role {
     while (unverified_disks_.size() == 1 && std::exchange(needs_audit_, false))
       co_await request_node_audits(context_, std::vector(1, context_.name));
     unverified_disks_.erase(&disk);
+  }
+
+  // The other tasks of a disk that hangs are all blocked.
+  Task<> unload_hung_disks() {
+    while (true) {
+      co_await sleep_for(context_.loop, kDiskSampleInterval);
+      for (ChunkDisk& disk : chunks_.get_disks()) {
+        if (disk.get_use() != ChunkDisk::Use::kStoreDirectory || disk.check_job_progress().ok()) continue;
+        // After a pause of the process, the job's completion may only be queued.
+        co_await sleep_for(context_.loop, kSecond);
+        if (disk.check_job_progress().ok()) continue;
+        const bool needs_audit = unverified_disks_.erase(&disk) > 0 || disk.get_loaded_id().ok();
+        chunks_.unload_disk(disk, disk.check_job_progress());
+        if (needs_audit) co_await request_node_audits(context_, std::vector(1, context_.name));
+      }
+    }
   }
 
   Task<> refresh_space(ChunkDisk& disk) {

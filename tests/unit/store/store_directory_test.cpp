@@ -19,6 +19,26 @@ size_t count_chunks(SimulatedDisk& disk) {
                                [](const auto& file) { return file.first.ends_with(".chunk"); });
 }
 
+// The simulated event loop takes the duration of a job from the node's own disk.
+class HangingDisk : public SimulatedDisk {
+ public:
+  void hang_until(SimulatedNode& node, const Scheduler& scheduler, Timestamp end) {
+    delay_job_ = [&node, &scheduler, end] {
+      node.get_disk().set_latency(std::max<Duration>(0, end - scheduler.get_time()));
+      CALLCAP_CHECK(node.get_disk().open_file("delay", OpenMode::kCreateIfMissing).value()->sync_data().ok());
+      node.get_disk().set_latency(500);
+    };
+  }
+
+  StatusOr<std::shared_ptr<File>> open_file(const std::string& path, OpenMode mode) override {
+    if (delay_job_) delay_job_();
+    return SimulatedDisk::open_file(path, mode);
+  }
+
+ private:
+  std::function<void()> delay_job_;
+};
+
 class StoreDirectoryTest : public testing::Test {
  protected:
   StoreDirectoryTest() {
@@ -53,7 +73,7 @@ class StoreDirectoryTest : public testing::Test {
     EXPECT_TRUE(cluster_.are_all_readable());
   }
 
-  std::array<std::array<SimulatedDisk, kDiskCount>, kServerCount> disks_;
+  std::array<std::array<HangingDisk, kDiskCount>, kServerCount> disks_;
   StoreCluster cluster_{kServerCount};
 };
 
@@ -92,6 +112,20 @@ TEST_F(StoreDirectoryTest, FailedDiskCostsOnlyItsChunksAndIsReplacedWithoutARest
   write_segments(5);
   EXPECT_TRUE(is_cluster_healthy(cluster_));
   EXPECT_GT(count_chunks(disk), 0);
+  expect_two_more_losses_are_survived();
+}
+
+TEST_F(StoreDirectoryTest, HungDiskCountsAsFailedUntilItAnswers) {
+  write_segments(5);
+  const size_t lost_count = count_chunks(disks_[0][0]);
+  disks_[0][0].hang_until(cluster_.get_store(0), cluster_, cluster_.get_time() + 10 * kMinute);
+  cluster_.write_slices(2, 40);
+  EXPECT_TRUE(cluster_.are_all_readable());
+  cluster_.run_for(3 * kMinute);
+  EXPECT_THAT(get_problems(), Contains(AllOf(HasSubstr("disk0"), HasSubstr("hangs"))));
+  EXPECT_EQ(cluster_.sum_metric("store_rebuilt_chunks_total"), lost_count);
+  cluster_.run_for(15 * kMinute);
+  EXPECT_TRUE(is_cluster_healthy(cluster_));
   expect_two_more_losses_are_survived();
 }
 
