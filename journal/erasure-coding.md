@@ -30,6 +30,8 @@ another 4%, but a repair or degraded read would need 30 disks. Mirroring is the 
 
 ## Wide segments
 
+[Local parity groups](local-parity-groups.md) have since replaced these.
+
 Release 0.3.0 stopped at 18+2. 60+3 takes 5.5% less disk, which is 88 TB of 1.6 PB, and survives a third failure. The third
 parity row, 4^i, continues the RAID 6 matrix, so old segments need no second code. A test reconstructs all 39,711 combinations of
 three losses.

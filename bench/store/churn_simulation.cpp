@@ -41,10 +41,10 @@ void measure_availability(const StorePool& pool, const ErasureCode& code) {
              static_cast<double>(code.chunk_count) / code.data_count, 100.0 * failure_count / kTrialCount);
 }
 
-// Each entry is read from three replicas.
+// Without the scans of the catalog, whose rate is constant.
 uint64_t measure_audit_bytes(StoreCluster& cluster, Duration duration) {
   const auto count_bytes = [&counts = cluster.get_links().byte_counts] {
-    return counts[kCheckChunks.name] + counts[kRequestAudit.name] + 3 * counts["catalog"];
+    return counts[kCheckChunks.name] + counts[kRequestAudit.name];
   };
   const uint64_t initial_count = count_bytes();
   cluster.run_for(duration);
@@ -57,7 +57,9 @@ void measure_churn(size_t node_count, size_t segment_count) {
   const ErasureCode code = find_densest_code(view->get_store_pool("relay"), kMaxGroupedChunkCount).value();
   measure_availability(view->get_store_pool("relay"), code);
   StoredSegments stored(cluster);
-  for (size_t count = 0; count < segment_count; ++count) stored.add_segment(code, 100);
+  uint64_t catalog_size = 0;
+  for (size_t count = 0; count < segment_count; ++count)
+    catalog_size += stored.add_segment(code, 100).ByteSizeLong();
   stored.restart_stores();
 
   const Duration duration = node_count * kSecond / 2 + kMinute;
@@ -66,8 +68,9 @@ void measure_churn(size_t node_count, size_t segment_count) {
   SimulatedNode& node = cluster.get_store(0);
   node.lose_power();
   node.start_process();
+  // The node also reads its shard from three replicas.
   fmt::print("audits move {} bytes in {} s, and {} with a restart\n", idle_size, duration / kSecond,
-             measure_audit_bytes(cluster, duration));
+             measure_audit_bytes(cluster, duration) + 3 * catalog_size / node_count);
 
   const uint64_t lost_size = node.get_disk().get_used_size();
   node.lose_power();
