@@ -95,7 +95,8 @@ Status ChunkDisk::check_write_progress() const {
 }
 
 Status ChunkDisk::check_job_progress() const {
-  if (running_job_starts_.empty() || loop_.get_monotonic_time() < *running_job_starts_.begin() + kHungJobDuration)
+  if (running_job_starts_.empty() ||
+      loop_.get_monotonic_time() < *running_job_starts_.begin() + kHungJobDuration)
     return absl::OkStatus();
   return absl::DeadlineExceededError(
       fmt::format("disk hangs: an operation has been pending for over {} s", kHungJobDuration / kSecond));

@@ -95,7 +95,7 @@ class ChunkDisk {
   DiskSpace space_;
   Status write_status_;
   std::multiset<Timestamp> pending_write_starts_;  // Monotonic.
-  std::multiset<Timestamp> running_job_starts_;  // Monotonic.
+  std::multiset<Timestamp> running_job_starts_;    // Monotonic.
   size_t running_job_count_ = 0;
   size_t running_read_count_ = 0;
   Condition job_finished_;

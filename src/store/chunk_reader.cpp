@@ -76,8 +76,7 @@ Task<StatusOr<SharedBytes>> read_from_node(NodeContext& context, ChunkRead read,
   const bool is_valid = read.mode == ChunkRead::Mode::kRange
                             ? validate()
                             : co_await run_in_worker(context.loop, WorkerPool::kCompute, validate);
-  if (!is_valid)
-    co_return absl::DataLossError(fmt::format("holder {} sent a malformed response", holder));
+  if (!is_valid) co_return absl::DataLossError(fmt::format("holder {} sent a malformed response", holder));
   co_return response->attachments[0];
 }
 
