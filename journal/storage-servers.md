@@ -20,4 +20,11 @@ an estimated 65 days to be restored.
 With `n` servers and `k` data chunks, each survivor receives `k / (n - 1)` of the lost bytes, and sends as many. That is nearly the whole lost server,
 whatever the width, until `n` exceeds 20. So 200 TB in 24 hours need about 2 GB/s each way on every server.
 
-@@RATE@@
+`repair_benchmark` lets two nodes with eight directories rebuild 15+2 chunks from each other, over loopback and from the page cache. At a load average of 53 on
+32 cores, each rebuilt 44, 56 and 64 MB/s, which is 0.7 to 1.0 GB/s received. Seventeen such nodes restore 200 TB in 51 to 75 hours, so **one node per server misses the goal**.
+
+The event loop had 56% of the CPU samples, over half of them in TLS and copies from sockets, and a ninth in checksums. The checksums now run in a worker, and a rebuild
+reads 15 chunks instead of 16. Together they raised the rate per core from 36 to 39 MB/s, in runs at different loads. The rest needs TLS on several threads.
+
+Until then, a large server runs several nodes with a part of the disks each, which placement counts as one machine. Three nodes per server would take 17 to 25
+hours, if disks and network keep up. Neither was measured.
