@@ -14,7 +14,7 @@ IS_OUTBOUND_BY_FLAGS = {1: False, 2: True}
 
 @dataclass
 class Dump:
-    """`packets` has each observation with its Unix time, in file order. A message from a HEP copy is none."""
+    """`packets` has each observation with its Unix time, in file order."""
 
     comment: str = ""
     packets: list[tuple[Observation, float]] = field(default_factory=list)
@@ -52,8 +52,6 @@ def read_dump(data: bytes) -> Dump:
             if block_type == ENHANCED_PACKET:
                 interface_index, high, low, length = struct.unpack_from("<IIII", body)
                 name, ticks_per_second = interfaces[interface_index]
-                if name.endswith("/derived-hep"):
-                    continue
                 flags = read_options(body[20 + length + -length % 4:])[PACKET_FLAGS]
                 observation = name, IS_OUTBOUND_BY_FLAGS[flags[0] & 3], body[20:20 + length]
                 dump.packets.append((observation, (high << 32 | low) / ticks_per_second))

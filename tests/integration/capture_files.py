@@ -1,8 +1,9 @@
 """Reads and writes pcap and pcapng files, independently of the product."""
 
 import gzip
+import socket
 import struct
-from collections import namedtuple
+from collections import defaultdict, namedtuple
 
 PCAP_HEADER_SIZE = 24
 
@@ -32,10 +33,28 @@ def encode_pcap(packets):
     return struct.pack("<IHH4I", 0xA1B2C3D4, 2, 4, 0, 0, 262144, 1) + b"".join(records)
 
 
+def is_in_frames(text, frames, max_part_count=4):
+    """True if one of `frames` has `text`, or if frames end with its first parts and one has the rest."""
+    if any(text in frame for frame in frames):
+        return True
+    sizes = (size for size in range(len(text) - 1, 0, -1) if max_part_count > 1
+             and any(frame.endswith(text[:size]) for frame in frames))
+    size = next(sizes, None)
+    return size is not None and is_in_frames(text[size:], frames, max_part_count - 1)
+
+
 def read_pcapng(path):
-    """Omits the packets that repeat the content of a HEP packet, as the manifest's packet_count does."""
-    return (packet for packet in read_all_pcapng_packets(path)
-            if not packet.interface.endswith("/derived-hep"))
+    """Omits each packet that is derived from a HEP copy, as packet_count does, and asserts its origin."""
+    frames_by_node = defaultdict(list)
+    for packet in read_all_pcapng_packets(path):
+        node, _, name = packet.interface.partition("/")
+        if not name.endswith("derived-hep"):
+            frames_by_node[node].append(packet.frame)
+            yield packet
+        elif name == "derived-hep":  # A peer's file has another name, and lacks the HEP packets.
+            ip_size, protocol = (20, packet.frame[9]) if packet.frame[0] >> 4 == 4 else (40, packet.frame[6])
+            text = packet.frame[ip_size + (20 if protocol == socket.IPPROTO_TCP else 8):]
+            assert is_in_frames(text, frames_by_node[node]), f"{path} has no HEP packet with {text}"
 
 
 def read_all_pcapng_packets(path):

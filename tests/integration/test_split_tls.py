@@ -73,6 +73,17 @@ def test_hep_copies_are_packets_that_tshark_decodes(tmp_path):
     assert_tshark_decodes_call(capture, "a", path)
 
 
+def test_reader_of_the_tests_refuses_a_derived_message_without_its_hep_copy(tmp_path):
+    capture = make_capture(tmp_path)
+    capture.add_hep_copies()
+    manifest, path = capture.split_calls("--derive-hep")[0]["a"]
+    assert len(list(read_pcapng(path))) == manifest["packet_count"]
+    [own_id], [other_id] = capture.call_ids["a"], capture.call_ids["b"]
+    path.write_bytes(other_id.encode().join(path.read_bytes().rsplit(own_id.encode(), 1)))
+    with pytest.raises(AssertionError, match="has no HEP packet"):
+        list(read_pcapng(path))
+
+
 def test_message_with_key_and_hep_copy_appears_once(tmp_path):
     capture = make_capture(tmp_path)
     capture.add_hep_copies()

@@ -28,11 +28,17 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     expected_frames[node + "/eth0"].emplace_back(as_text(frame));
   }
   call.add_gap("node1", kSecond, 2 * kSecond);
-  const ParsedDump dump = parse_pcapng(call.write_dump());
+  const ParsedDump dump = parse_pcapng(call.write_dump({.derives_hep_copies = false}));
   std::map<std::string, std::vector<std::string>> frames;
   for (const DumpedPacket& packet : dump.packets) frames[packet.interface].push_back(packet.frame);
   CALLCAP_CHECK(frames == expected_frames && std::ranges::is_sorted(dump.packets, {}, &DumpedPacket::time));
-  CALLCAP_CHECK(parse_pcapng(call.write_dump({.deduplicate = true})).packets.size() <= dump.packets.size());
+  // Derived packets are only added.
+  const ParsedDump default_dump = parse_pcapng(call.write_dump());
+  CALLCAP_CHECK(std::ranges::is_sorted(default_dump.packets, {}, &DumpedPacket::time) &&
+                std::ranges::equal(list_observations(default_dump), dump.packets, {}, &DumpedPacket::frame,
+                                   &DumpedPacket::frame));
+  CALLCAP_CHECK(list_observations(parse_pcapng(call.write_dump({.deduplicate = true}))).size() <=
+                dump.packets.size());
   CALLCAP_CHECK(ladder.finish_ladder().contains("messages"));
   return 0;
 }

@@ -25,7 +25,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   for (const std::string& packet : packets)
     call.observe_frame(1, Direction::kEgress, 0, Bytes(packet.begin(), packet.end()),
                        {"tun0", kLinkTypeRawIp});
-  CALLCAP_CHECK(parse_pcapng(call.write_dump({.masks_keys = true})).packets.size() == packets.size());
+  CALLCAP_CHECK(list_observations(parse_pcapng(call.write_dump({.masks_keys = true}))).size() ==
+                packets.size());
   return 0;
 }
 

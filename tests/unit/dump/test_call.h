@@ -198,4 +198,11 @@ inline ParsedDump parse_pcapng(std::string_view file) {
   return dump;
 }
 
+// Omits the packets that repeat the content of a HEP packet.
+inline std::vector<DumpedPacket> list_observations(ParsedDump dump) {
+  std::erase_if(dump.packets,
+                [](const DumpedPacket& packet) { return packet.interface.ends_with("/derived-hep"); });
+  return std::move(dump.packets);
+}
+
 }  // namespace callcap::test
