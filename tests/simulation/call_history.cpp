@@ -49,11 +49,14 @@ bool has_gap(const pb::Manifest& manifest, std::string_view reason) {
   return std::ranges::count(manifest.gaps(), reason, &pb::ManifestGap::reason) > 0;
 }
 
-// True if `manifest` has packets or a gap on a node that `previous` listed as a possible gap.
+// True if `manifest` has further fragments or gaps on a node that `previous` listed as a possible gap.
 bool has_node_of_possible_gap(const pb::Manifest& manifest, const pb::Manifest& previous) {
   return std::ranges::any_of(previous.possible_gaps(), [&](const pb::ManifestGap& gap) {
-    return std::ranges::count(manifest.fragments(), gap.node(), &pb::Record::node) > 0 ||
-           std::ranges::count(manifest.gaps(), gap.node(), &pb::ManifestGap::node) > 0;
+    const auto count_records = [&](const pb::Manifest& revision) {
+      return std::ranges::count(revision.fragments(), gap.node(), &pb::Record::node) +
+             std::ranges::count(revision.gaps(), gap.node(), &pb::ManifestGap::node);
+    };
+    return count_records(manifest) > count_records(previous);
   });
 }
 
@@ -183,7 +186,20 @@ Task<Status> CallHistory::delete_remaining_part(Request request, pb::Manifest ma
   if (!announced_parts_.has_part(manifest) || !is_affected(faults_.get_fault_windows()))
     co_return make_violation("deleted_call_returned", manifest.id());
   report_.count_path("remaining part of a deleted call");
-  if (manifest.state() == pb::Manifest::NOT_YET_SEALED) co_return absl::OkStatus();
+  if (manifest.state() == pb::Manifest::NOT_YET_SEALED) {
+    co_return request.start < get_seal_deadline() ? absl::OkStatus()
+                                                  : make_violation("late_seal", manifest.id());
+  }
+  if (manifest.state() == pb::Manifest::SEALED) {
+    const StatusOr<std::string> dump = co_await request.client.fetch_dump(manifest);
+    if (!dump.ok()) co_return check_failure(request, "fetch_failure", dump.status());
+    const auto is_deleted = [&](uint64_t hash) { return std::ranges::binary_search(packet_hashes_, hash); };
+    if (std::ranges::any_of(hash_packets(*dump), is_deleted))
+      co_return make_violation("deleted_call_returned", manifest.id() + " has a deleted packet");
+    if (traffic::check_call(model_, index_, format_manifest_json(manifest), *dump, make_check_options({}))
+            .violations.contains(Violation::kForeignPacket))
+      co_return make_violation("foreign_packet", manifest.id());
+  }
   const StatusOr<DeletionRemainder> remainder = co_await request.client.delete_call(manifest);
   if (!remainder.ok()) co_return check_failure(request, "deletion_failure", remainder.status());
   announced_parts_.add_deletion(manifest, *remainder);

@@ -134,6 +134,17 @@ TEST(FailureTest, FirstBindingOfAProxyRecoversMediaAfter90Seconds) {
   }
 }
 
+TEST(FailureTest, MediaWaitsForAProxyOfTheSameSiteFor330Seconds) {
+  for (const double end : {20, 350}) {
+    Fabric fabric;
+    const Call call = make_carrier_call(1);
+    fabric.get_node(kProxy).partition = get_range(0, 330);
+    fabric.send_call(3, end, call, 10);
+    fabric.run_until(370);
+    expect_exact_call(fabric, call);
+  }
+}
+
 TEST(FailureTest, LateBindingOfDiscardedMediaGivesGap) {
   for (const double end : {20, 350}) {
     Fabric fabric;
