@@ -3,6 +3,7 @@
 #include "base/directory_name.h"
 #include "base/partition_limit.h"
 #include "fragment/fragment.h"
+#include "records/stored_question.h"
 
 namespace callcap {
 namespace {
@@ -110,7 +111,7 @@ Task<> QuestionRouter::store_questions(std::span<OpenQuestion* const> questions)
     pb::QuestionBatch batch;
     batch.set_sender(context_.name);
     batch.set_slice(get_slice(members.front()->question.time()));
-    for (const OpenQuestion* open : members) *batch.add_questions() = open->question;
+    for (const OpenQuestion* open : members) *batch.add_questions() = make_stored_question(open->question);
     writes.push_back(directory_.store_questions(std::move(batch)));
   }
   const std::vector<Status> results = co_await wait_for_all(context_.loop, std::move(writes));

@@ -12,6 +12,7 @@
 #include "signaling/outside_b2bua.h"
 #include "signaling/parent_search.h"
 #include "signaling/previous_calls.h"
+#include "signaling/question_hashes.h"
 #include "signaling/questions.h"
 #include "signaling/removed_parents.h"
 
@@ -27,21 +28,19 @@ void relate_legs(TrackerState& state, const Leg& leg, const Leg& other, std::str
 
 // Finds the leg of "<Call-ID>;from-tag=...;to-tag=...", if that dialog is in progress or its leg was at
 // `time`.
-Leg* find_named_dialog(const TrackerState& state, std::string_view value, Timestamp time = kMaxTimestamp) {
-  if (value.empty()) return nullptr;
-  // Target-Dialog has other names for the tags.
-  const std::string_view from_tag =
-      std::max(find_sip_parameter(value, "from-tag"), find_sip_parameter(value, "local-tag"));
-  const std::string_view to_tag =
-      std::max(find_sip_parameter(value, "to-tag"), find_sip_parameter(value, "remote-tag"));
-  Leg* leg = state.find_dialog_leg(remove_sip_parameters(value), from_tag, to_tag);
+Leg* find_named_dialog(const TrackerState& state, const DialogHashes& named, Timestamp time) {
+  Leg* leg = state.legs.find_leg(named.from_id);
+  if (!leg || !leg->has_sip) leg = state.legs.find_leg(named.to_id);
   if (!leg || !leg->has_sip || (!leg->is_active() && leg->get_end() <= time)) return nullptr;
   const auto is_named = [&](const Dialog& dialog) {
     return (!dialog.is_terminated || !leg->is_active()) &&
-           (dialog.tag_hash == state.make_token_key(from_tag) ||
-            dialog.tag_hash == state.make_token_key(to_tag));
+           (dialog.tag_hash == named.from_tag_key || dialog.tag_hash == named.to_tag_key);
   };
   return leg->get_dialogs().empty() || std::ranges::any_of(leg->get_dialogs(), is_named) ? leg : nullptr;
+}
+
+Leg* find_named_dialog(const TrackerState& state, std::string_view value, Timestamp time = kMaxTimestamp) {
+  return value.empty() ? nullptr : find_named_dialog(state, hash_dialog(state, value), time);
 }
 
 uint64_t make_transfer_key(const TrackerState& state, HostId transferee, std::string_view target) {
@@ -141,11 +140,9 @@ void report_unknown_dialog(TrackerState& state, const Leg& leg) {
 }
 
 // The to-tag is that of the party that receives the header (RFC 3891, section 3).
-uint8_t get_replaced_party(const Leg& replaced, std::string_view dialog) {
-  return text::equals_ignoring_case(find_sip_parameter(dialog, "to-tag"),
-                                    text::make_lower_case(replaced.from_tag))
-             ? pb::StreamRecord::CALLEE
-             : pb::StreamRecord::CALLER;
+uint8_t get_replaced_party(const TrackerState& state, const Leg& replaced, const DialogHashes& dialog) {
+  return dialog.to_tag_key == state.make_token_key(replaced.from_tag) ? pb::StreamRecord::CALLEE
+                                                                      : pb::StreamRecord::CALLER;
 }
 
 // The replaced dialog can pass other nodes than `leg`, as behind proxies that share the load.
@@ -224,7 +221,7 @@ void link_new_leg(TrackerState& state, Leg& leg, const SipEvent& event, const In
   link_retry(state, leg, event);
   const Timestamp send_time = event.hop.send_time.get_nominal_time();
   if (Leg* replaced = find_named_dialog(state, keys.replaced_dialog, send_time)) {
-    leg.replaced_party = get_replaced_party(*replaced, keys.replaced_dialog);
+    leg.replaced_party = get_replaced_party(state, *replaced, hash_dialog(state, keys.replaced_dialog));
     // A later hop can report the link before this node reads the INVITE, and then fail to publish it.
     if (leg.parents.empty() && leg.ancestry.depth > 0 && leg.ancestry.root == replaced->ancestry.root)
       publish_link(state, leg, *replaced, pb::LinkRecord::PARENT, kReplacesEvidence);
@@ -390,7 +387,8 @@ void link_by_binding(TrackerState& state, Leg& leg, const Binding& binding) {
 }
 
 void link_replacing_leg(TrackerState& state, NodeId sender, const pb::SignalingItem& item) {
-  Leg* replaced = find_named_dialog(state, item.replaced_dialog(), item.replacement_time() - kOrderingMargin);
+  const DialogHashes dialog = read_dialog_hashes(state, item);
+  Leg* replaced = find_named_dialog(state, dialog, item.replacement_time() - kOrderingMargin);
   const LegId id = from_proto(item.replacing_leg());
   // A later call can have the LegId of the dialog.
   if (!replaced || replaced->call_start > item.time()) return link_to_removed_dialog(state, item);
@@ -402,7 +400,7 @@ void link_replacing_leg(TrackerState& state, NodeId sender, const pb::SignalingI
   apply_peer_identity(state, *leg, sender, item);
   link_legs(state, *leg, *replaced, kReplacesEvidence);
   pb::SignalingItem reply = make_peer_item(state, *leg);
-  reply.set_replaced_party(get_replaced_party(*replaced, item.replaced_dialog()));
+  reply.set_replaced_party(get_replaced_party(state, *replaced, dialog));
   send_peer_item(state, sender, reply);
   commit_leg(state, *leg);
 }

@@ -8,6 +8,7 @@
 #include "signaling/leg_records.h"
 #include "signaling/linking.h"
 #include "signaling/parent_search.h"
+#include "signaling/question_hashes.h"
 #include "signaling/questions.h"
 #include "signaling/removed_parents.h"
 
@@ -25,9 +26,9 @@ struct NamedLegs {
 // No other rule may match an ended, proxied leg by its Call-ID.
 uint64_t make_proxied_key(uint64_t call_id_key) { return hash_values(call_id_key, 1); }
 
-ParentEvidence find_evidence(const TrackerState& state, const Leg& parent, const pb::ReturnedInvite& invite) {
+ParentEvidence find_evidence(const TrackerState& state, const Leg& parent, const pb::ReturnedInvite& invite,
+                             const ReturnedInviteHashes& hashes) {
   using enum ParentEvidence;
-  const IpAddress source = decode_endpoint(invite.source()).address;
   bool has_left_cluster = false, has_reached_source = false;
   for (const Attempt& attempt : parent.get_attempts()) {
     const bool was_pending = attempt.is_pending() || attempt.end + kOrderingMargin > invite.send_time();
@@ -37,23 +38,21 @@ ParentEvidence find_evidence(const TrackerState& state, const Leg& parent, const
           (attempt.status / 100 == 2 && (parent.is_active() || parent.get_end() > invite.send_time()))))
       continue;
     has_left_cluster = true;
-    has_reached_source |= attempt.destination.address == source;
+    has_reached_source |= state.make_key(attempt.destination.address) == hashes.source_key;
   }
-  const bool has_same_caller = get_number_suffix(parent.from_number) == invite.from_suffix();
-  const bool has_same_callee = get_number_suffix(parent.to_number) == invite.to_suffix();
+  const bool has_same_caller = state.make_key(get_number_suffix(parent.from_number)) == hashes.caller_key;
+  const bool has_same_callee = state.make_key(get_number_suffix(parent.to_number)) == hashes.callee_key;
   if (has_left_cluster && has_same_caller && has_same_callee) return kBothNumbers;
   if (!has_reached_source) return kNone;
-  // A word such as "anonymous" is no number.
-  const bool has_common_number =
-      has_same_callee ||
-      (has_same_caller && invite.from_suffix().find_first_of("123456789") != std::string::npos);
+  const bool has_common_number = has_same_callee || (has_same_caller && hashes.has_caller_number);
   const bool is_unique = is_generated(parent.call_id) && parent.previous_calls.empty() &&
                          state.legs.get_alias_index().count_legs(parent.id.call_id_hash) == 1;
   return has_common_number && is_unique ? kHostAndNumber : kHost;
 }
 
 // Returns the legs with the strongest evidence.
-NamedLegs find_candidates(const TrackerState& state, const pb::ReturnedInvite& invite) {
+NamedLegs find_candidates(const TrackerState& state, const pb::ReturnedInvite& invite,
+                          const ReturnedInviteHashes& hashes) {
   NamedLegs candidates;
   for (const uint64_t key : invite.call_id_keys()) {
     std::vector<Leg*> legs = state.legs.get_link_index().find_legs(key);
@@ -62,7 +61,7 @@ NamedLegs find_candidates(const TrackerState& state, const pb::ReturnedInvite& i
     for (Leg* leg : legs) {
       if (leg->id == from_proto(invite.leg()) || state.make_key(LinkRule::kCallId, leg->call_id) != key)
         continue;
-      const ParentEvidence evidence = find_evidence(state, *leg, invite);
+      const ParentEvidence evidence = find_evidence(state, *leg, invite, hashes);
       if (evidence > candidates.evidence) candidates = {evidence};
       if (evidence == candidates.evidence && evidence != ParentEvidence::kNone)
         candidates.legs.push_back(leg);
@@ -106,7 +105,8 @@ void link_returned_leg(TrackerState& state, Leg& leg, const SipEvent& event, con
   invite.set_from_suffix(get_number_suffix(leg.from_number));
   invite.set_to_suffix(get_number_suffix(leg.to_number));
   invite.set_send_time(event.hop.send_time.get_nominal_time());
-  if (const NamedLegs candidates = find_candidates(state, invite); !candidates.legs.empty())
+  if (const NamedLegs candidates = find_candidates(state, invite, hash_returned_invite(state, invite));
+      !candidates.legs.empty())
     apply_candidates(state, leg, candidates, invite.send_time());
   if (leg.ancestry.depth > 0) return;
   pb::SignalingItem item = make_peer_item(state, leg);
@@ -128,7 +128,7 @@ void keep_for_returned_legs(TrackerState& state, Leg& leg) {
 void link_remote_returned_leg(TrackerState& state, NodeId sender, const pb::SignalingItem& item) {
   const pb::ReturnedInvite& invite = item.returned_invite();
   if (!TimeRange{0, kMaxTimestamp - kAssumedHepDelay}.contains(invite.send_time())) return;
-  NamedLegs candidates = find_candidates(state, invite);
+  NamedLegs candidates = find_candidates(state, invite, read_returned_invite_hashes(state, item));
   // A later call can have the Call-ID.
   std::erase_if(candidates.legs,
                 [&](const Leg* leg) { return leg->call_start > item.time() + kOrderingMargin; });

@@ -2,6 +2,7 @@
 
 #include "base/directory_name.h"
 #include "signaling/call_identity.h"
+#include "signaling/question_hashes.h"
 
 namespace callcap::signaling {
 
@@ -12,6 +13,7 @@ bool uses_directory(const TrackerState& state) {
 void send_question(TrackerState& state, pb::SignalingItem item, absl::Span<const uint64_t> call_id_hashes,
                    Timestamp time, bool is_final) {
   if (!uses_directory(state)) return broadcast_peer_item(state, std::move(item));
+  add_question_hashes(state, item);
   pb::Question question;
   question.mutable_call_id_hashes()->Add(call_id_hashes.begin(), call_id_hashes.end());
   question.set_item(item.SerializeAsString());

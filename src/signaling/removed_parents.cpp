@@ -1,10 +1,10 @@
 #include "signaling/removed_parents.h"
 
-#include "protocol/sip.h"
 #include "records/conversions.h"
 #include "records/links.h"
 #include "signaling/leg_records.h"
 #include "signaling/outside_b2bua.h"
+#include "signaling/question_hashes.h"
 
 namespace callcap::signaling {
 namespace {
@@ -50,11 +50,12 @@ void remember_removed_leg(TrackerState& state, const Leg& leg) {
 
 void link_to_removed_parent(TrackerState& state, const pb::SignalingItem& item) {
   const pb::ReturnedInvite& invite = item.returned_invite();
+  const ReturnedInviteHashes hashes = read_returned_invite_hashes(state, item);
   for (const uint64_t call_id_hash : invite.call_id_hashes()) {
     const RemovedLegs::Entry* entry = find_removed_leg(state, call_id_hash, invite.send_time());
     if (!entry || entry->outside_callee.is_unspecified()) continue;
-    const bool is_proved = entry->numbers_key == state.make_key(invite.from_suffix(), invite.to_suffix());
-    if (!is_proved && entry->outside_callee != decode_endpoint(invite.source()).address) continue;
+    const bool is_proved = entry->numbers_key == hashes.numbers_key;
+    if (!is_proved && state.make_key(entry->outside_callee) != hashes.source_key) continue;
     publish_past_link(state, item, from_proto(invite.leg()), *entry,
                       is_proved ? pb::LinkRecord::PARENT : pb::LinkRecord::RELATED,
                       get_rule_name(LinkRule::kParentHeader));
@@ -62,9 +63,8 @@ void link_to_removed_parent(TrackerState& state, const pb::SignalingItem& item) 
 }
 
 void link_to_removed_dialog(TrackerState& state, const pb::SignalingItem& item) {
-  const std::string_view call_id = remove_sip_parameters(item.replaced_dialog());
-  for (const char* name : {"from-tag", "to-tag"}) {
-    const LegId id = state.make_id(call_id, find_sip_parameter(item.replaced_dialog(), name));
+  const DialogHashes dialog = read_dialog_hashes(state, item);
+  for (const LegId& id : {dialog.from_id, dialog.to_id}) {
     const RemovedLegs::Entry* entry = find_removed_leg(state, id.call_id_hash, item.replacement_time());
     if (!entry || entry->id != id) continue;
     return publish_past_link(state, item, from_proto(item.replacing_leg()), *entry, pb::LinkRecord::PARENT,

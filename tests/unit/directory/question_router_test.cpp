@@ -12,6 +12,7 @@
 #include "index/question_keys.h"
 #include "index/row.h"
 #include "index/write_marks.h"
+#include "proto/signaling.pb.h"
 #include "simulator/simulated_cluster.h"
 #include "simulator/simulated_key_value_store.h"
 #include "unit/manifest/test_records.h"
@@ -140,17 +141,23 @@ class QuestionRouterTest : public testing::Test {
         cluster->get_membership().get_view()->get_shard_map().shards(shard).nodes(index));
   }
 
-  size_t count_stored_batches() {
-    size_t count = 0;
+  size_t count_stored_batches() { return list_stored_batches().size(); }
+
+  std::vector<std::string> list_stored_batches() {
+    std::vector<std::string> batches;
     for (const auto& [name, node] : cluster->get_nodes()) {
       if (!node->get_info().is_index()) continue;
       const KeyRange range = make_prefix_range(make_catalog_key(kQuestionKeyPrefix));
-      EXPECT_TRUE(
-          node->get_roles<IndexProcess>()
-              ->store.scan_range(range, [&](std::string_view, std::string_view) { return ++count != 0; })
-              .ok());
+      EXPECT_TRUE(node->get_roles<IndexProcess>()
+                      ->store
+                      .scan_range(range,
+                                  [&](std::string_view, std::string_view value) {
+                                    batches.emplace_back(value);
+                                    return true;
+                                  })
+                      .ok());
     }
-    return count;
+    return batches;
   }
 
   enum Fault { kKill, kPause, kEmptyDisk, kPartition, kFaultCount };
@@ -277,6 +284,21 @@ TEST_F(QuestionRouterTest, OnlyFinalQuestionsAreStoredAndTheyAreErasedLongBefore
   for (const auto& [name, node] : cluster->get_nodes()) node->start_process();
   cluster->run_for(5 * kMinute);
   EXPECT_EQ(count_stored_batches(), 0);
+}
+
+TEST_F(QuestionRouterTest, StoredQuestionsHaveNoCallIdTagNumberOrAddress) {
+  start_cluster();
+  pb::SignalingItem replacing, returned;
+  replacing.mutable_replacing_leg();
+  replacing.set_replaced_dialog("private-call-id;from-tag=private-tag");
+  returned.mutable_returned_invite()->set_source("private-address");
+  returned.mutable_returned_invite()->set_from_suffix("private-caller");
+  returned.mutable_returned_invite()->set_to_suffix("private-callee");
+  for (const pb::SignalingItem& item : {replacing, returned}) ask_for_leg(item.SerializeAsString());
+  cluster->run_for(3 * kMinute);
+  const std::vector<std::string> batches = list_stored_batches();
+  EXPECT_THAT(batches, testing::SizeIs(3));
+  EXPECT_THAT(batches, testing::Each(testing::Not(testing::HasSubstr("private"))));
 }
 
 class RandomFaultTest : public QuestionRouterTest, public testing::WithParamInterface<int> {};

@@ -2,6 +2,7 @@
 
 #include "base/directory_name.h"
 #include "proto/questions.pb.h"
+#include "records/stored_question.h"
 #include "unit/signaling/tracker_fixture.h"
 
 namespace callcap::test_packets {
@@ -37,6 +38,13 @@ class QuestionTest : public TrackerFixture {
     return questions;
   }
 
+  void deliver_stored_question() {
+    pb::RoutedQuestion stored;
+    stored.set_sender("gateway");
+    *stored.mutable_question() = make_stored_question(list_questions().at(0));
+    nodes["proxy"].tracker->add_peer_item(kDirectoryName, stored.SerializeAsString());
+  }
+
   const TestDialog parent{kCarrierHop, "a81f03c2d9e4"};
   const Flow return_hop = make_flow("198.18.0.3:5060", "198.18.1.2:5060");
   const TestDialog returned{.flow = return_hop, .call_id = "b", .headers = "X-CID: a81f03c2d9e4\r\n"};
@@ -64,13 +72,23 @@ TEST_F(QuestionTest, NodeThatPublishedLateAnswersAStoredQuestionAnyNumberOfTimes
   send_invite(parent);
   send_invite(returned);
   ASSERT_THAT(get_links("proxy", returned), IsEmpty());
-  pb::RoutedQuestion stored;
-  stored.set_sender("gateway");
-  *stored.mutable_question() = list_questions().at(0);
   for (int count = 0; count < 2; ++count) {
-    nodes["proxy"].tracker->add_peer_item(kDirectoryName, stored.SerializeAsString());
+    deliver_stored_question();
     EXPECT_THAT(get_links("proxy", returned), ElementsAre("PARENT a81f03c2d9e4 parent_header"));
   }
+}
+
+TEST_F(QuestionTest, StoredQuestionLinksAReplacingLegWithoutItsText) {
+  start_parent();
+  delays_peer_items = true;
+  const TestDialog replacing{
+      .flow = return_hop,
+      .call_id = "b",
+      .headers = "Replaces: a81f03c2d9e4;from-tag=callee;to-tag=a81f03c2d9e4-caller\r\n"};
+  send_invite(replacing);
+  ASSERT_THAT(get_links("proxy", replacing), IsEmpty());
+  deliver_stored_question();
+  EXPECT_THAT(get_links("proxy", replacing), ElementsAre("PARENT a81f03c2d9e4 replaces"));
 }
 
 TEST_F(QuestionTest, HepReportEntersItsCallAfterOneQuestion) {
