@@ -29,6 +29,15 @@ would need less traffic, but a site that is cut off from the index would then lo
 
 Below 10 sniffers the broadcast needs fewer requests than the lookups, and links a returned leg 2 s sooner.
 
+## Deletion, and the loss of the asker
+
+A stored question had a Call-ID, tags, number suffixes and an address, which `delete` did not reach. Erasing it with the call needs a key from each
+leg to its questions, and misses one that is stored after the deletion. A key derived from the Call-ID fails for a parent of which only hashes remain.
+So the receiver compares keyed hashes, and the stored copy has no text. The hash is not cryptographic and a number has few digits, so this does not protect against a holder of the cluster key.
+
+A machine that was destroyed before it stored its question left the parent without the leg. Its mirror could store the question, but only late nodes read those.
+It could run a router, which would need the peer channels of the dead node. A takeover is rare, so the mirror sends one request with the open questions to each sniffer.
+
 ## Wrong guesses
 
 - Catalog entries seemed to disappear when they expire. They stay on disk for the retention, so questions needed a rule of their own.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "api/cluster_metrics.h"
+#include "base/directory_name.h"
 #include "cluster/deleted_blocks.h"
 #include "cluster/synchronized_clock.h"
 #include "directory/rpc_methods.h"
@@ -40,7 +41,7 @@ constexpr std::pair<std::string_view, RoleMask> kRequiredRoles[] = {
     {kWriteMirror.name, kSniffer},
     {kGetLogTail.name, kSniffer},
     {kReadMirror.name, kSniffer},
-    {kDeliverPeerUpdates.name, kSniffer | kIndex},
+    {kDeliverPeerUpdates.name, kSniffer | kIndex | kStore},
     {kGetCopyAction.name, kStore},
     {kWriteFragments.name, kSniffer | kStore},
     {kAppendPiece.name, kStore | kApi},
@@ -128,8 +129,14 @@ bool is_content_permitted(std::string_view method, const Message& request, RoleM
     return parse_message<pb::QuestionBatch>(request.body).sender() == sender;
   if (method == kGetLogTail.name) return parse_message<pb::LogTailRequest>(request.body).node() == sender;
   // An index node forwards the bundled requests that it has authorized.
-  if (method == kDeliverPeerUpdates.name && !(roles & kIndex))
-    return parse_message<pb::PeerDeliveryRequest>(request.body).sender() == sender;
+  if (method == kDeliverPeerUpdates.name && !(roles & kIndex)) {
+    const auto delivery = parse_message<pb::PeerDeliveryRequest>(request.body);
+    if (delivery.sender() != kDirectoryName) return (roles & kSniffer) && delivery.sender() == sender;
+    // A store node sends the open questions of a log that it has taken over.
+    return (roles & kStore) && std::ranges::all_of(delivery.updates(), [](const pb::PeerUpdate& update) {
+             return update.sender() == kDirectoryName;
+           });
+  }
   return true;
 }
 

@@ -27,17 +27,6 @@ void remove_acknowledged(const pb::BatchMetadata& metadata, RecoveredLog& log) {
                 [&](const BatchOutput& output) { return log.published.has_reached(output.progress); });
 }
 
-void remove_delivered_updates(const pb::BatchMetadata& metadata, std::vector<pb::QueuedPeerUpdate>& updates) {
-  std::map<std::string_view, uint64_t> cursors;
-  for (const pb::PeerCursor& cursor : metadata.peer_cursors()) {
-    cursors[cursor.destination()] = cursor.batch_sequence();
-  }
-  std::erase_if(updates, [&](const pb::QueuedPeerUpdate& update) {
-    const auto cursor = cursors.find(update.destination());
-    return cursor == cursors.end() || update.batch_sequence() < cursor->second;
-  });
-}
-
 StatusOr<RecoveredLog> replay_file(BatchReader& reader, CrashGuard& crash_guard) {
   const pb::BatchMetadata& start = reader.get_checkpoint().metadata;
   const auto run_step = [&](const LogBatch& batch, const auto& step) -> decltype(step()) {

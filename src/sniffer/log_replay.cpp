@@ -2,6 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/directory_name.h"
+#include "sniffer/peer_outbox.h"
+#include "sniffer/question_takeover.h"
+
 namespace callcap {
 namespace {
 
@@ -9,6 +13,8 @@ namespace {
 constexpr size_t kMaxUnstoredSize = size_t{256} << 20;
 constexpr size_t kMaxPublisherBacklog = size_t{16} << 20;
 constexpr Duration kBacklogPollInterval = 50 * kMillisecond;
+
+bool is_for_directory(const pb::QueuedPeerUpdate& update) { return update.destination() == kDirectoryName; }
 
 }  // namespace
 
@@ -70,6 +76,10 @@ LogProgress LogReplay::poll_progress() {
   return progress;
 }
 
+std::vector<pb::Question> LogReplay::list_open_questions() const {
+  return list_final_questions(directory_updates_);
+}
+
 std::optional<BatchOutput> LogReplay::run_step(const std::string& position, const auto& step) {
   if (!crash_guard_.must_skip_step(position)) return crash_guard_.run_step(position, step);
   spdlog::error("not replaying {}/{:016x} at {}, where the process crashed repeatedly", log_.directory,
@@ -90,7 +100,11 @@ std::optional<BatchOutput> LogReplay::replay_next() {
         return output;
     }
     if (!reader_) return std::nullopt;
-    checkpoint_time_ = reader_->get_checkpoint().metadata.end_time();
+    const pb::BatchMetadata& start = reader_->get_checkpoint().metadata;
+    checkpoint_time_ = start.end_time();
+    directory_updates_.clear();
+    std::ranges::copy_if(start.checkpoint().peer_updates(), std::back_inserter(directory_updates_),
+                         is_for_directory);
   }
 }
 
@@ -103,6 +117,10 @@ std::optional<BatchOutput> LogReplay::replay_next_of_file() {
       ASSIGN_OR_RETURN(engine_, LoggedEngine::restore_checkpoint(reader_->get_checkpoint()));
     }
     ASSIGN_OR_RETURN(auto outputs, engine_->replay_batch(*batch));
+    std::ranges::copy_if(make_queued_updates(std::move(outputs.first.peer_updates),
+                                             batch->metadata.sequence(), batch->metadata.end_time()),
+                         std::back_inserter(directory_updates_), is_for_directory);
+    remove_delivered_updates(batch->metadata, directory_updates_);
     return std::move(outputs.second);
   };
   return run_step(fmt::format("batch-{}", batch->metadata.sequence()), [&]() -> std::optional<BatchOutput> {
@@ -128,10 +146,12 @@ void LogReplay::open_next_file() {
   }
 }
 
-Task<> publish_closed_log(NodeContext& context, StoreClient& store, std::unique_ptr<Publisher> publisher,
-                          LogName log, FileSlices files, LogProgress published) {
+Task<std::vector<pb::Question>> publish_closed_log(NodeContext& context, StoreClient& store,
+                                                   std::unique_ptr<Publisher> publisher, LogName log,
+                                                   FileSlices files, LogProgress published) {
   LogReplay replay(context, store, *publisher, std::move(log), std::move(files), published);
   co_await replay.publish_until(kEndOfLog, LogReplay::Records::kAll);
+  co_return replay.list_open_questions();
 }
 
 }  // namespace callcap

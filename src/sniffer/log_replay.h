@@ -1,5 +1,6 @@
 #pragma once
 
+#include "proto/questions.pb.h"
 #include "sniffer/crash_guard.h"
 #include "sniffer/output_pipeline.h"
 
@@ -21,6 +22,8 @@ class LogReplay {
   // How far the output is acknowledged. Stops before an unreadable part, which another copy must supply.
   LogProgress poll_progress();
   Timestamp get_receipt_horizon() const { return pipeline_.get_receipt_horizon(); }
+  // The final questions that the log's owner had not finished. Call it after publish_until.
+  std::vector<pb::Question> list_open_questions() const;
 
  private:
   void skip_unreadable_range(const LogProgress& start, Timestamp end);
@@ -43,10 +46,12 @@ class LogReplay {
   std::optional<BatchReader> reader_;
   Timestamp checkpoint_time_ = 0;  // Of the last file that `engine_` has reached.
   std::optional<LoggedEngine> engine_;
+  std::vector<pb::QueuedPeerUpdate> directory_updates_;  // Unacknowledged after the last replayed batch.
 };
 
-// Publishes everything after `published` in a log that no longer grows.
-Task<> publish_closed_log(NodeContext& context, StoreClient& store, std::unique_ptr<Publisher> publisher,
-                          LogName log, FileSlices files, LogProgress published);
+// Publishes everything after `published` in a log that no longer grows. Returns its open questions.
+Task<std::vector<pb::Question>> publish_closed_log(NodeContext& context, StoreClient& store,
+                                                   std::unique_ptr<Publisher> publisher, LogName log,
+                                                   FileSlices files, LogProgress published);
 
 }  // namespace callcap

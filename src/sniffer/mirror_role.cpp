@@ -8,6 +8,7 @@
 #include "sniffer/log_replay.h"
 #include "sniffer/log_space.h"
 #include "sniffer/log_writer.h"
+#include "sniffer/question_takeover.h"
 #include "sniffer/rpc_methods.h"
 
 namespace callcap {
@@ -272,8 +273,10 @@ class MirrorRole final : public Role {
       copy.is_closed = copy.is_publishing = true;
       spdlog::warn("taking over the capture log of {}", copy.owner);
       co_await copy.writer.flush_chunks().wait_until_ready();
-      co_await publish_closed_log(context_, store_, publisher_factory_(context_), copy.writer.get_name(),
-                                  copy.get_file_slices(), copy.published);
+      std::vector<pb::Question> questions =
+          co_await publish_closed_log(context_, store_, publisher_factory_(context_), copy.writer.get_name(),
+                                      copy.get_file_slices(), copy.published);
+      broadcast_questions(context_, copy.owner, std::move(questions));
       spdlog::info("published the capture log of {}", copy.owner);
       copy.is_publishing = false;
       ++takeover_count_;

@@ -76,6 +76,17 @@ void add_missing_cursors(std::span<const AddressedPeerUpdate> updates, pb::Batch
   }
 }
 
+void remove_delivered_updates(const pb::BatchMetadata& metadata, std::vector<pb::QueuedPeerUpdate>& updates) {
+  std::map<std::string_view, uint64_t> cursors;
+  for (const pb::PeerCursor& cursor : metadata.peer_cursors()) {
+    cursors[cursor.destination()] = cursor.batch_sequence();
+  }
+  std::erase_if(updates, [&](const pb::QueuedPeerUpdate& update) {
+    const auto cursor = cursors.find(update.destination());
+    return cursor == cursors.end() || update.batch_sequence() < cursor->second;
+  });
+}
+
 void PeerOutbox::send_updates(std::vector<pb::QueuedPeerUpdate> updates) {
   std::vector<Channel*> changed_channels;
   for (pb::QueuedPeerUpdate& update : updates) {

@@ -18,6 +18,8 @@ std::vector<pb::QueuedPeerUpdate> make_queued_updates(std::vector<AddressedPeerU
                                                       uint64_t batch_sequence, Timestamp time);
 // Extends the peer cursors of `metadata` to `updates`, which are from its batch and not yet in the outbox.
 void add_missing_cursors(std::span<const AddressedPeerUpdate> updates, pb::BatchMetadata& metadata);
+// Keeps the `updates` that the peer cursors of `metadata` show as unacknowledged.
+void remove_delivered_updates(const pb::BatchMetadata& metadata, std::vector<pb::QueuedPeerUpdate>& updates);
 
 // The sending side of the peer channel: in order and at least once to each destination, with any number of
 // requests in flight. Used on the event loop only, and destroyed after the loop has stopped.
