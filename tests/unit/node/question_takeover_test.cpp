@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "base/directory_name.h"
 #include "sniffer/rpc_methods.h"
 #include "unit/node/node_fixture.h"
@@ -16,9 +18,8 @@ class QuestionTakeoverTest : public NodeFixture {
     cluster->run_for(kMinute);
   }
 
-  // The index cannot name "gateway", which stays cut off.
-  void start_transfer() {
-    cluster->set_node_isolated("gateway", true);
+  void start_transfer(const std::string& isolated_node) {
+    cluster->set_node_isolated(isolated_node, true);
     send_call("call", 5 * kSecond);
     cluster->run_for(3 * kSecond);
     const Endpoint source = make_endpoint("198.18.9.8", 5060);
@@ -31,7 +32,7 @@ class QuestionTakeoverTest : public NodeFixture {
   }
 
   int count_legs_after_destruction(Duration destruction_delay, Duration healing_delay) {
-    start_transfer();
+    start_transfer("gateway");
     cluster->run_for(destruction_delay);
     get_node("proxy").lose_power();
     cluster->run_for(healing_delay);
@@ -65,6 +66,18 @@ TEST_F(QuestionTakeoverTest, LegIsLinkedIfTheOtherNodeReturnsLongAfterTheTakeove
 
 TEST_F(QuestionTakeoverTest, StoredQuestionLinksTheLegAfterItsNodeIsDestroyed) {
   EXPECT_EQ(count_legs_after_destruction(40 * kSecond, kMinute), 2);
+}
+
+TEST_F(QuestionTakeoverTest, KnownIssueNodeWithTheReplacedDialogIsDestroyedWhileTheAskerIsCutOff) {
+  start_transfer("proxy");
+  cluster->run_for(15 * kSecond);
+  get_node("gateway").lose_power();
+  cluster->set_node_isolated("proxy", false);
+  cluster->run_for(2 * kMinute);
+  const pb::Manifest call = find_calls("call").at(0);
+  EXPECT_THAT(call.possible_gaps(),
+              ::testing::Contains(::testing::Property(&pb::ManifestGap::node, "gateway")));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call.legs_size(), 2), "legs_size");
 }
 
 TEST_F(QuestionTakeoverTest, OnlyAStoreNodeSendsForTheDirectoryAndItSendsForNoSniffer) {
