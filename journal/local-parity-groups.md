@@ -34,6 +34,7 @@ the loss. `bench/alternatives/wide_reed_solomon` is the patch for the second, an
 | Calls unavailable with eight down | 0.044% | 0.15% |
 | Bytes read per lost byte | 19.0 | 114.0 |
 | Encoding, ns per byte, three runs on a loaded machine (60+3: 0.39 to 0.44) | 0.43 to 0.49 | 0.50 to 0.69 |
+| CPU per stripe of 150 calls with its synced writes (60+3: 14 to 16 ms) | 21 to 26 ms | 21 to 26 ms |
 
 Reed-Solomon wins on disk: 113+7 would meet the availability goal at 1.062, by calculation. But it repairs a 200 TB server with 23 PB of reads.
 Waiting for six losses and repairing them together would give 19 per byte, and would leave every segment next to its limit. So groups

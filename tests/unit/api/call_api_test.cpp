@@ -272,10 +272,13 @@ TEST_F(ApiTest, UnreadableLaterSegmentIsUnavailableBeforeTheFirstByteAndWithoutR
 TEST_F(ApiTest, ClientContinuesAFailedOrStalledDownloadOnAnotherConnection) {
   const std::string expected = add_call(TestCall(), 22 * kMinute);
   const ApiClient client = make_client("secret", {make_url(server->get_port())});
-  run_on_loop([&] { store.blocks_to_fail_once = {260}; });
-  EXPECT_TRUE(download_dump(client).value() == expected);
-  run_on_loop([&] { store.blocks_to_stall_once = {260}; });
-  EXPECT_TRUE(download_dump(client).value() == expected);
+  // One block is read before the response begins, and the other after.
+  for (const uint64_t block : {11, 260}) {
+    run_on_loop([&] { store.blocks_to_fail_once = {block}; });
+    EXPECT_TRUE(download_dump(client).value() == expected) << block;
+    run_on_loop([&] { store.blocks_to_stall_once = {block}; });
+    EXPECT_TRUE(download_dump(client).value() == expected) << block;
+  }
 }
 
 TEST_F(ApiTest, ClientSkipsANodeThatAcceptsConnectionsButNeverAnswers) {
@@ -316,10 +319,10 @@ TEST_F(ApiTest, RefusesALargeDownloadBeyondTheMemoryBudgetAndServesASmallOne) {
 
 TEST_F(ApiTest, ReadTimeoutAfterTheFirstByteDoesNotEndTheDownload) {
   const std::string expected = add_call(TestCall(), 22 * kMinute);
-  run_on_loop([&] { store.blocks_to_time_out_once = {1, 260, 261}; });
+  run_on_loop([&] { store.blocks_to_time_out_once = {1, 5, 6, 260, 261}; });
   const size_t block_count = store.blocks.size();
   EXPECT_TRUE(download_dump(make_client()).value() == expected);
-  EXPECT_EQ(store.read_count, block_count + 3);
+  EXPECT_EQ(store.read_count, block_count + 5);
 }
 
 TEST_F(ApiTest, KeptCallOutlivesItsOriginalBlocksUntilItIsDeleted) {

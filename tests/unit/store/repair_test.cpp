@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "store/chunk_store.h"
-#include "store/repair_plan.h"
 #include "store/segment_catalog.h"
 #include "store/segment_health.h"
 #include "store/store_rpc.h"
@@ -130,16 +129,17 @@ TEST(StoreRepairTest, RebuildsLostCatalogEntriesFromTheChunks) {
 }
 
 TEST(StoreRepairTest, AuditsOfALargeClusterSkipNodesWithoutChunksAndStillRepairEverything) {
-  constexpr size_t kStoreCount = 80;
-  StoreCluster cluster(kStoreCount, {.retention = kRetention});
-  cluster.run_for(10 * kSecond);
-  EXPECT_LT(cluster.get_links().request_counts["repair.check_chunks"], kStoreCount * kStoreCount);
-  cluster.write_slices(2, 12);
-  const pb::Segment segment = cluster.get_segments().front();
-  for (const int index : {0, 1}) cluster.get_node(segment.holders(index)).lose_power();
-  // These segments have four parity chunks, so their repair is lazy.
-  cluster.run_for(get_outage_timeout(kRetention, 2) + kRepairDuration / 2);
-  EXPECT_TRUE(is_fully_redundant(cluster));
+  // The segments of the larger cluster have four parity chunks, so their repair waits 450 s.
+  for (const auto& [store_count, duration] : {std::pair(63, kRepairDuration), std::pair(80, 11 * kMinute)}) {
+    StoreCluster cluster(store_count, {.retention = kRetention});
+    cluster.run_for(10 * kSecond);
+    EXPECT_LT(cluster.get_links().request_counts["repair.check_chunks"], store_count * store_count);
+    cluster.write_slices(2, 12);
+    const pb::Segment segment = cluster.get_segments().front();
+    for (const int index : {0, 1}) cluster.get_node(segment.holders(index)).lose_power();
+    cluster.run_for(duration);
+    EXPECT_TRUE(is_fully_redundant(cluster)) << store_count;
+  }
 }
 
 TEST(StoreRepairTest, NamesHoldersOfUnreadableBlockAndRecoversWhenTheyReturn) {

@@ -86,8 +86,10 @@ TEST(WideSegmentTest, RecoversTheSegmentOfAFailedWriterWithoutASpareMachine) {
   const pb::Segment segment = write_stripe(cluster);
   ASSERT_EQ(get_chunk_count(segment), 60);
   cluster.get_store(0).lose_power();
-  stop_holders(cluster, segment, 5);
-  cluster.run_for(10 * kMinute);
+  // Three losses in one group make the repair prompt.
+  stop_holders(cluster, segment, 3, segment.group_count());
+  stop_holders(cluster, segment, 2);
+  cluster.run_for(7 * kMinute);
   EXPECT_EQ(cluster.sum_metric("store_degraded_segments"), 0);
   stop_holders(cluster, segment, 2);
   EXPECT_TRUE(cluster.are_all_readable());
