@@ -1,0 +1,1 @@
+"""Runs the audit on a local cluster with three sites, and injects the plan's faults."""
