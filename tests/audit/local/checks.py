@@ -22,7 +22,7 @@ from .requests import is_deleted_early
 
 # These are promised only while at most one failure domain has failed.
 SINGLE_FAILURE_KINDS = ("unavailable", "slow_answer", "late_seal", "unconfirmed_end", "shed_without_overload",
-                        "excessive_loss", "unexplained_gap")
+                        "excessive_loss", "unexplained_gap", "unverified_call")
 TOLERATED_PREFIX = "tolerated_"
 PROVISIONAL_LAG_SECONDS = 13
 DOWN_DETECTION_SECONDS = 5
@@ -180,6 +180,11 @@ def check_status(evidence: Evidence, answer: Exchange, report: Report) -> None:
 
 def check_history(evidence: Evidence, call: Call, exchanges: list[Exchange]) -> Report:
     report, sites = Report(), set(map(get_site, call.get_nodes()))
+    if not any(item.operation.endswith("keep") and item.status == 200 for item in exchanges):
+        # A call whose keep failed is deleted by the request that a kept one refuses.
+        exchanges = [replace(item, operation="delete")
+                     if item.operation == "delete_kept" and item.status != 409 else item
+                     for item in exchanges]
     for history in split_histories(evidence, call, exchanges):
         history = [item for item in exchanges if item.operation in CALL_OPERATIONS or item in history]
         merge_violations(report, PersistentCallCheck(evidence, call, history).run_checks(),
