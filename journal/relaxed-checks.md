@@ -96,7 +96,7 @@ It rejected these:
 None remains. The simulation counted two failed domains as an outage of every node, and in a plan with any limit let any node shed any call. Now only a node's own
 fault is its outage, and only its own limit or fault lets it shed. Other nodes may publish late only while two domains with store or index nodes have failed.
 That is also an outage of a node whose plan limits its capture log to a few megabytes: in seed 162 such logs filled while the whole index was cut off for 15 minutes,
-and their discarded files were real losses with the right gaps. No second model has reviewed that exception.
+and their discarded files were real losses with the right gaps. After a review, that applies only if a log has discarded a file.
 
 A `not_found` answer with over 100 outages once needed none that covers the call. The answer now encloses each node's earlier outages in one range,
 and the checker has no such exemption.

@@ -49,17 +49,6 @@ bool has_gap(const pb::Manifest& manifest, std::string_view reason) {
   return std::ranges::count(manifest.gaps(), reason, &pb::ManifestGap::reason) > 0;
 }
 
-// True if `manifest` has further fragments or gaps on a node that `previous` listed as a possible gap.
-bool has_node_of_possible_gap(const pb::Manifest& manifest, const pb::Manifest& previous) {
-  return std::ranges::any_of(previous.possible_gaps(), [&](const pb::ManifestGap& gap) {
-    const auto count_records = [&](const pb::Manifest& revision) {
-      return std::ranges::count(revision.fragments(), gap.node(), &pb::Record::node) +
-             std::ranges::count(revision.gaps(), gap.node(), &pb::ManifestGap::node);
-    };
-    return count_records(manifest) > count_records(previous);
-  });
-}
-
 // True if `error` says that the index may lack the calls of a time no longer than the replacement of two
 // replicas.
 bool reports_short_index_loss(const Status& error) {
@@ -401,7 +390,7 @@ Task<Status> CallHistory::check_sealed_answer(Request request, pb::Manifest mani
                                                         manifest.packet_count()));
   if (previous && manifest.revision() != previous->revision()) {
     report_.count_path("new revision");
-    if (previous->gaps().empty() && !has_node_of_possible_gap(manifest, *previous))
+    if (!may_revise_dump(*previous, manifest))
       co_return make_violation("needless_revision", "the previous one had no gap");
     if (request.phase == Phase::kDestroyed || request.phase == Phase::kReplicasDestroyed)
       co_return make_violation("changed_dump", "a machine was destroyed");

@@ -65,10 +65,6 @@ void FaultHistory::begin_fault(const std::string& failure_domain, const std::str
   storage_failures_.push_back(from_now);
   for (const auto& [name, node] : system_.get_nodes())
     fault_windows_.push_back({name, failures_.back().start - kMaxPublishLag, kMaxTimestamp});
-  // A capture log that cannot be published discards its oldest files at its budget.
-  for (const auto& [name, limits] : system_.get_plan().limits) {
-    if (limits.disk_budget > 0) add_outage(name, {failures_.back().start - kMaxPublishLag, kMaxTimestamp});
-  }
 }
 
 void FaultHistory::end_fault() {
@@ -130,8 +126,22 @@ Task<> FaultHistory::monitor_recovery() {
   }
 }
 
+// A capture log that cannot be published discards its oldest files at its budget.
+void FaultHistory::add_full_log_outages() {
+  uint64_t discard_count = 0;
+  for (const auto& [path, count] : report_.get_path_counts())
+    discard_count += path.starts_with("log: the capture log exceeds") ? count : 0;
+  if (std::exchange(log_discard_count_, discard_count) == discard_count || storage_failures_.empty() ||
+      storage_failures_.back().end != kMaxTimestamp)
+    return;
+  for (const auto& [name, limits] : system_.get_plan().limits) {
+    if (limits.disk_budget > 0) add_outage(name, {failures_.back().start - kMaxPublishLag, kMaxTimestamp});
+  }
+}
+
 void FaultHistory::finish_failure() {
   spdlog::warn("simulation: the cluster has recovered");
+  add_full_log_outages();
   failed_domains_.clear();
   failed_nodes_.clear();
   fault_descriptions_.clear();

@@ -57,6 +57,7 @@ class FaultHistory {
  private:
   Task<> monitor_recovery();
   void finish_failure();
+  void add_full_log_outages();
   bool holds_data(const std::string& failure_domain) const;
   void add_overlap_outage(const std::string& node);
 
@@ -69,6 +70,7 @@ class FaultHistory {
   std::set<std::string> fault_descriptions_;
   bool has_overlap_ = false;  // The present failure has several faults or domains.
   std::vector<TimeRange> failures_;
+  uint64_t log_discard_count_ = 0;  // At the last recovery.
   Timestamp last_fault_end_ = 0;
   bool has_recovery_failed_ = false;
   std::optional<std::string> damaged_domain_;

@@ -37,4 +37,15 @@ Status check_revocation(const pb::Manifest& sealed, const pb::Manifest& manifest
                                                    sealed.packet_count(), manifest.packet_count()));
 }
 
+bool may_revise_dump(const pb::Manifest& previous, const pb::Manifest& manifest) {
+  const auto count_entries = [](const pb::Manifest& revision, const std::string& node) {
+    return std::ranges::count(revision.fragments(), node, &pb::Record::node) +
+           std::ranges::count(revision.gaps(), node, &pb::ManifestGap::node);
+  };
+  return !previous.gaps().empty() ||
+         std::ranges::any_of(previous.possible_gaps(), [&](const pb::ManifestGap& gap) {
+           return count_entries(manifest, gap.node()) > count_entries(previous, gap.node());
+         });
+}
+
 }  // namespace callcap

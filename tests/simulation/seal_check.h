@@ -23,4 +23,7 @@ Status check_seal(const pb::Manifest& manifest, const SealContext& context);
 // client saw before the unsealed `manifest`.
 Status check_revocation(const pb::Manifest& sealed, const pb::Manifest& manifest, const SealContext& context);
 
+// True if `previous` has a gap, or a possible gap on a node that has more fragments or gaps in `manifest`.
+bool may_revise_dump(const pb::Manifest& previous, const pb::Manifest& manifest);
+
 }  // namespace callcap

@@ -30,8 +30,10 @@ def test_call_in_progress_is_not_sealed_while_its_nodes_are_down() -> None:
 
 
 def test_partial_partition_gives_only_needless_unknown_address_gaps() -> None:
-    violations = run_plan(DIRECTORY / "5005442.json", 5005442)["violations"]
-    assert all(re.match(r"needless_gap: \d+ x unknown_address", violation) for violation in violations)
+    result = run_plan(DIRECTORY / "5005442.json", 5005442)
+    pattern = r"needless_gap: \d+ x unknown_address"
+    others = [violation for violation in result["violations"] if not re.match(pattern, violation)]
+    assert list_failures([result | {"violations": others}]) == []
 
 
 @EXPECTED_FAILURE

@@ -22,6 +22,7 @@ constexpr Microseconds kTransactionTimeout = 32 * kSecond;
 constexpr Microseconds kMaxResumeDelay = 2 * kSecond;
 // The coverage of a node ends within this time before its outage.
 constexpr Microseconds kMaxLossWindow = 2 * kSecond;
+constexpr Microseconds kMaxUnnoticedMove = 2 * kSecond;
 // Possible gaps are within these times before the start and after the end of their call.
 constexpr Microseconds kPossibleGapLookback = 300 * kSecond;
 constexpr Microseconds kPossibleGapTail = 40 * kSecond;
@@ -428,7 +429,20 @@ class CallChecker {
   // A possible gap counts only during a real outage of a machine that no captured packet names.
   bool is_in_possible_gap(const ExpectedObservation& observation, const ReportedGap& gap) const {
     return !named_machines_.contains(get_machine(observation)) && may_be_inside(observation, gap.window) &&
-           may_be_in_outage(observation);
+           may_be_in_outage(observation) && !is_in_unreported_move(observation);
+  }
+
+  // The former owner of an address notices a move that lasts, so the manifest needs a gap in that time.
+  bool is_in_unreported_move(const ExpectedObservation& observation) const {
+    const std::string& node = topology_.get_point_node(observation.tap.point_index).name;
+    const Microseconds time = start_time_ + observation.time;
+    return std::ranges::any_of(options_.standby_windows, [&](const NodeWindow& move) {
+      const auto overlaps_move = [&](const ReportedGap& gap) {
+        return gap.window.start <= move.end && move.start <= gap.window.end;
+      };
+      return move.node == node && move.start <= time && time <= move.end &&
+             move.end - move.start > kMaxUnnoticedMove && std::ranges::none_of(gaps_, overlaps_move);
+    });
   }
 
   // The fault can be that of another node, which delays the publication of the listed one.

@@ -221,7 +221,7 @@ TEST_F(PossibleGapCheckTest, ExcusesNothingOnANodeThatAWithheldPacketNames) {
   EXPECT_EQ(check_dump().get_violation_count(kSilentLoss), gateway_packet_count_);
 }
 
-TEST_F(CallCheckerTest, PossibleGapExcusesAStandbyMachineOnlyIfItCapturedNothing) {
+TEST_F(CallCheckerTest, PossibleGapExcusesAStandbyMachineOnlyIfItCapturedNothingAndALongMoveHasAGap) {
   const Microseconds move_time = plan_.end / 2;
   options_.standby_windows = {{"relay1", to_unix_time(move_time), kNever}};
   const size_t lost_count = remove_packets("relay1", move_time, kNever);
@@ -229,6 +229,8 @@ TEST_F(CallCheckerTest, PossibleGapExcusesAStandbyMachineOnlyIfItCapturedNothing
   add_gap("relay1-standby", move_time, plan_.end + 40 * kSecond);
   manifest_["end"] = format_time(plan_.end);
   manifest_["possible_gaps"] = std::exchange(manifest_["gaps"], json::array());
+  expect_only_violation(kSilentLoss, lost_count);
+  add_gap("relay1", move_time, plan_.end, "address_moved");
   EXPECT_TRUE(check_dump().violations.empty()) << check_dump().format_json();
   options_.outages.back().start += kSecond;
   expect_only_violation(kSilentLoss, lost_count);

@@ -26,6 +26,18 @@ class SealCheckTest : public testing::Test {
                        .has_fault = true};
 };
 
+TEST_F(SealCheckTest, RevisionAfterAPossibleGapNeedsNewDataOfItsNode) {
+  manifest_.add_fragments()->set_node("relay");
+  manifest_.add_possible_gaps()->set_node("relay");
+  pb::Manifest next = manifest_;
+  next.add_fragments()->set_node("proxy");
+  EXPECT_FALSE(may_revise_dump(manifest_, next));
+  next.add_fragments()->set_node("relay");
+  EXPECT_TRUE(may_revise_dump(manifest_, next));
+  manifest_.clear_possible_gaps();
+  EXPECT_FALSE(may_revise_dump(manifest_, next));
+}
+
 TEST_F(SealCheckTest, SealTimeMustAgreeWithTheLookups) {
   EXPECT_EQ(find_violation_kind(), "");
   for (const Timestamp time : {134 * kSecond, 146 * kSecond}) {
