@@ -34,10 +34,9 @@ the same record, and a retry after 503 to it was then a silent loss, where 0.4.0
 
 At first the sealer still read all coverage for a call whose node had an outage, or whose hop had more packets at its receiver than at its sender, and gave
 `address_moved` gaps to every sniffer that was down. With 20 nodes down that is 20 gaps for a duplicated packet. These are now possible gaps, so `gaps` and the revision depend only on the
-call's own nodes. Two alternatives were rejected by reading:
-
-- A gap on the sender of such a hop needs no other coverage, but would appear while no sniffer is down, when no capture can be missing.
-- A gap for the whole hour after a node releases any address would mark all its calls. Only media that stops on it in that time is a gap.
+call's own nodes. A review objected that a dump then says "No gaps" although its own records show a loss. So a call without another gap gets one on a sender that lacks
+packets of its hop, or on a node that saw none of the SIP that was sent to it. That gap also appears while no sniffer is down; generated traffic has no such difference, and real
+networks are not measured. A gap for the whole hour after a node releases any address would mark all its calls, so only media that stops on it in that time is a gap.
 
 The comparison of dialog messages between nodes is deleted, because the outage of any node that can carry SIP is listed without a trace.
 
