@@ -436,10 +436,12 @@ Status CallHistory::check_dump(const Request& request, const pb::Manifest& manif
   const bool has_late_refusal = has_gap(manifest, "shed");
   if (has_late_refusal && !is_affected(faults_.get_fault_windows()))
     return make_violation("partly_shed_call", manifest.id());
-  traffic::CheckReport report =
-      traffic::check_call(model_, index_, format_manifest_json(manifest), dump,
-                          make_check_options(is_final && !has_late_refusal ? faults_.get_outages()
-                                                                           : faults_.get_fault_windows()));
+  traffic::CheckReport report = traffic::check_call(
+      model_, index_,
+      format_manifest_json(is_final ? manifest : remove_recovery_lag(manifest, faults_.get_fault_windows())),
+      dump,
+      make_check_options(is_final && !has_late_refusal ? faults_.get_outages()
+                                                       : faults_.get_fault_windows()));
   if (is_final) {
     final_report_ = report;
     if (report.has_needless_ambiguous_gap) report_.count_path("needless ambiguous gap");

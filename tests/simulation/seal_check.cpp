@@ -48,4 +48,17 @@ bool may_revise_dump(const pb::Manifest& previous, const pb::Manifest& manifest)
          });
 }
 
+pb::Manifest remove_recovery_lag(pb::Manifest manifest, const std::vector<traffic::NodeWindow>& faults) {
+  constexpr Duration kMaxRecoveryLag = 20 * kSecond;
+  const auto is_recovery_lag = [&](const pb::ManifestGap& gap) {
+    return std::ranges::any_of(faults, [&](const traffic::NodeWindow& fault) {
+      return fault.node == gap.node() && fault.end < gap.range().start() &&
+             gap.range().start() - fault.end <= kMaxRecoveryLag;
+    });
+  };
+  auto& gaps = *manifest.mutable_possible_gaps();
+  gaps.erase(std::remove_if(gaps.begin(), gaps.end(), is_recovery_lag), gaps.end());
+  return manifest;
+}
+
 }  // namespace callcap

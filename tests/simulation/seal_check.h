@@ -2,6 +2,7 @@
 
 #include "base/status.h"
 #include "base/time.h"
+#include "checker/manifest_reader.h"
 #include "manifest/manifest.h"
 
 namespace callcap {
@@ -25,5 +26,9 @@ Status check_revocation(const pb::Manifest& sealed, const pb::Manifest& manifest
 
 // True if `previous` has a gap, or a possible gap on a node that has more fragments or gaps in `manifest`.
 bool may_revise_dump(const pb::Manifest& previous, const pb::Manifest& manifest);
+
+// Removes the possible gaps that start shortly after a fault of their node, whose store requests must time
+// out before it publishes again. They then excuse no loss, and are not needless.
+pb::Manifest remove_recovery_lag(pb::Manifest manifest, const std::vector<traffic::NodeWindow>& faults);
 
 }  // namespace callcap

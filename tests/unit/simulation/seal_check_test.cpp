@@ -38,6 +38,19 @@ TEST_F(SealCheckTest, RevisionAfterAPossibleGapNeedsNewDataOfItsNode) {
   EXPECT_FALSE(may_revise_dump(manifest_, next));
 }
 
+TEST_F(SealCheckTest, OnlyAPossibleGapJustAfterAFaultOfItsNodeIsRecoveryLag) {
+  pb::ManifestGap& gap = *manifest_.add_possible_gaps();
+  gap.set_node("gw1");
+  gap.mutable_range()->set_start(88 * kSecond);
+  const auto count_remaining = [&](const char* node, int fault_end_second) {
+    return remove_recovery_lag(manifest_, {{node, 0, fault_end_second * kSecond}}).possible_gaps_size();
+  };
+  EXPECT_EQ(count_remaining("gw1", 85), 0);
+  EXPECT_EQ(count_remaining("gw2", 85), 1);
+  EXPECT_EQ(count_remaining("gw1", 60), 1);
+  EXPECT_EQ(count_remaining("gw1", 90), 1);
+}
+
 TEST_F(SealCheckTest, SealTimeMustAgreeWithTheLookups) {
   EXPECT_EQ(find_violation_kind(), "");
   for (const Timestamp time : {134 * kSecond, 146 * kSecond}) {
