@@ -189,7 +189,8 @@ RangesByNode find_missing_hops(const Call& call, const CallEnd& end, const Cover
   for (const std::string& node : nodes) {
     if (is_bypassed(call, node, {}) && !find_standby_windows(call, end, window).contains(node)) {
       missing[node].add_range(window);
-    } else if (has_mismatch) {
+    } else if (has_mismatch && find_alternative_nodes(call, node, end.time + kTailDuration).empty()) {
+      // A known other owner has the packets, or a gap of its own.
       missing[node] = find_hop_mismatches(call, {node}).get_intersection(window);
     }
   }
