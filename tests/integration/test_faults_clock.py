@@ -36,6 +36,7 @@ def test_wrong_clocks_at_boot_delete_nothing_and_leave_later_calls_exact(tmp_pat
         with play_traffic(cluster, {**SCENARIO, "seed": 81}) as earlier_traffic:
             assert_passed(earlier_traffic.check_calls(client_count=2))
 
+        reboot_time = time.time()
         for name, error_seconds in CLOCK_ERROR_SECONDS.items():
             cluster.kill_node(name)
             set_link_state(cluster, name, is_up=False)
@@ -45,11 +46,13 @@ def test_wrong_clocks_at_boot_delete_nothing_and_leave_later_calls_exact(tmp_pat
         for name in clocks:
             set_link_state(cluster, name, is_up=True)
         wait_until(lambda: all(cluster.is_ready(name) for name in clocks), "the rebooted nodes are ready")
+        # The reboots are possible gaps of the calls that follow within 5 minutes.
+        outages = [option for name in clocks for option in ("--outage", name, reboot_time, time.time())]
 
         with play_traffic(cluster, {**SCENARIO, "seed": 82}) as later_traffic:
-            report = later_traffic.check_calls(client_count=2)
+            report = later_traffic.check_calls(*outages, client_count=2)
         assert_passed(report)
-        assert report["missing_observation_count"] == 0
+        assert report["missing_observation_count"] == 0 and report["gaps"] == {}
         assert_passed(earlier_traffic.check_calls(client_count=2))
         assert parse_time(get_status(cluster)["time"]) < time.time() + 1
         for name in clocks:

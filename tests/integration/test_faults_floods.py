@@ -263,12 +263,16 @@ def test_paused_node_catches_up(finished_run):
     wait_until(lambda: cluster.get_metrics("index1")["index_repair_lag_seconds"] < 10, "index1 has caught up")
     expected_digest = finished_run.check_calls("--sample", 100)["dump_digest"]
     # The replacements have no other source than index1.
+    loss_time = time.time()
     for node_name in ("index2", "index3"):
         cluster.destroy_node(node_name)
     for node_name in ("index2", "index3"):
         cluster.start_process(node_name)
     # An empty replica counts only once it has compared its rows with both peers.
     wait_until(lambda: cluster.is_ready("index2") and cluster.is_ready("index3"), "both are ready")
-    report = finished_run.check_calls("--sample", 100)
+    # A record that reached only those two after a seal would be lost, which is a possible gap.
+    outages = [option for node_name in ("index2", "index3")
+               for option in ("--outage", node_name, loss_time, time.time())]
+    report = finished_run.check_calls("--sample", 100, *outages)
     assert_passed(report)
     assert report["dump_digest"] == expected_digest

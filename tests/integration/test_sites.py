@@ -26,6 +26,7 @@ SCENARIO = {
     "clock_spread_ms": 80,
 }
 CUT_SECONDS = 30
+MAX_PUBLISH_LAG_SECONDS = 15
 CUT_NODES = ("index1", "proxy1", "relay1", "gw1")
 
 
@@ -54,11 +55,15 @@ def test_cutting_off_a_site_affects_only_its_own_calls(tmp_path):
         cross_site_bytes = sum_metric(cluster, "rpc_cross_site_bytes_total")
         assert 0 < cross_site_bytes < 0.05 * sum_metric(cluster, "sniffer_observed_bytes_total")
 
+        # What these nodes have not published is a possible gap of the other sites' calls.
+        start = time.time() - MAX_PUBLISH_LAG_SECONDS
+        outages = [option for node in CUT_NODES for option in ("--outage", node, start, start + 3600)]
         with contextlib.ExitStack() as partitions:
             for node in CUT_NODES:
                 partitions.enter_context(partition_node(cluster, node, reachable_nodes=CUT_NODES))
             for site in ("site2", "site3"):
-                assert_exact(playback.check_calls("--site", site, "--url", cluster.nodes["index2"].url))
+                url = cluster.nodes["index2"].url
+                assert_exact(playback.check_calls("--site", site, "--url", url, *outages))
             calls = [call for call in list_calls(SCENARIO) if "relay1" in call["nodes"]]
             path = get_call_path(min(calls, key=lambda call: call["end_seconds"])["call_ids"][0]) + "/pcapng"
             for node in ("index1", "index2"):

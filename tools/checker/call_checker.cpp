@@ -445,6 +445,20 @@ class CallChecker {
     });
   }
 
+  // True if two index nodes had an outage at once after the seal, which can have taken a late record.
+  bool has_lost_two_replicas(const ReportedCall& answer) const {
+    const auto is_later_index_outage = [&](const NodeWindow& outage) {
+      return outage.node.starts_with("index") && outage.end > answer.sealed_at;
+    };
+    return std::ranges::any_of(options_.outages, [&](const NodeWindow& first) {
+      return is_later_index_outage(first) &&
+             std::ranges::any_of(options_.outages, [&](const NodeWindow& second) {
+               return is_later_index_outage(second) && second.node != first.node &&
+                      second.start <= first.end && first.start <= second.end;
+             });
+    });
+  }
+
   // The fault can be that of another node, which delays the publication of the listed one.
   void check_possible_gaps(const ReportedCall& answer) {
     const Microseconds earliest_start =
@@ -461,7 +475,8 @@ class CallChecker {
         return &other < &gap && other.window.node == window.node && other.reason == gap.reason &&
                other.window.start < window.end && window.start < other.window.end;
       };
-      if (std::ranges::any_of(options_.outages, overlaps_window) &&
+      if ((gap.reason == "index_rows_lost" ? has_lost_two_replicas(answer)
+                                           : std::ranges::any_of(options_.outages, overlaps_window)) &&
           std::ranges::none_of(answer.possible_gaps, repeats_gap) && window.start >= earliest_start &&
           window.end <= answer.end + kPossibleGapTail)
         continue;

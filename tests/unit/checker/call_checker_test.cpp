@@ -248,6 +248,18 @@ TEST_F(CallCheckerTest, TruncatedPossibleGapMayPrecedeTheOutageOfItsNode) {
   }
 }
 
+TEST_F(CallCheckerTest, PossibleRowLossNeedsOutagesOfTwoIndexNodesAtOnce) {
+  manifest_["end"] = format_time(plan_.end);
+  add_gap("gw1", 0, plan_.end, "index_rows_lost");
+  manifest_["possible_gaps"] = std::exchange(manifest_["gaps"], json::array());
+  add_outage("index1", 600 * kSecond, 610 * kSecond);
+  add_outage("index2", 620 * kSecond, 630 * kSecond);
+  add_outage("store1", 600 * kSecond, 630 * kSecond);
+  expect_only_violation(kNeedlessGap, 1);
+  add_outage("index3", 605 * kSecond, 615 * kSecond);
+  EXPECT_TRUE(check_dump().violations.empty()) << check_dump().format_json();
+}
+
 TEST_F(PossibleGapCheckTest, EntryWithoutAFaultIsNeedless) {
   json& gap = manifest_["possible_gaps"].emplace_back(json(manifest_["possible_gaps"][0]));
   gap["start"] = format_time(-20 * kSecond);
