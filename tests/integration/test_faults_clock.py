@@ -11,6 +11,7 @@ from tools.harness.cluster import start_cluster
 from tools.harness.faults.machine import WallClock
 from tools.harness.faults.network import set_link_state
 from tools.harness.faults.promises import parse_time
+from tools.harness.faults.run import MAX_LOSS_SECONDS
 from tools.harness.processes import wait_until
 from tools.harness.traffic import play_traffic
 
@@ -36,7 +37,7 @@ def test_wrong_clocks_at_boot_delete_nothing_and_leave_later_calls_exact(tmp_pat
         with play_traffic(cluster, {**SCENARIO, "seed": 81}) as earlier_traffic:
             assert_passed(earlier_traffic.check_calls(client_count=2))
 
-        reboot_time = time.time()
+        reboot_time = time.time() - MAX_LOSS_SECONDS
         for name, error_seconds in CLOCK_ERROR_SECONDS.items():
             cluster.kill_node(name)
             set_link_state(cluster, name, is_up=False)
@@ -46,14 +47,16 @@ def test_wrong_clocks_at_boot_delete_nothing_and_leave_later_calls_exact(tmp_pat
         for name in clocks:
             set_link_state(cluster, name, is_up=True)
         wait_until(lambda: all(cluster.is_ready(name) for name in clocks), "the rebooted nodes are ready")
-        # The reboots are possible gaps of the calls that follow within 5 minutes.
+        # The reboots are possible gaps of the calls just before them, and of the next 5 minutes.
         outages = [option for name in clocks for option in ("--outage", name, reboot_time, time.time())]
 
         with play_traffic(cluster, {**SCENARIO, "seed": 82}) as later_traffic:
             report = later_traffic.check_calls(*outages, client_count=2)
         assert_passed(report)
         assert report["missing_observation_count"] == 0 and report["gaps"] == {}
-        assert_passed(earlier_traffic.check_calls(client_count=2))
+        report = earlier_traffic.check_calls(*outages, client_count=2)
+        assert_passed(report)
+        assert report["missing_observation_count"] == 0 and report["gaps"] == {}
         assert parse_time(get_status(cluster)["time"]) < time.time() + 1
         for name in clocks:
             assert "restarting the roles" in cluster.nodes[name].log_file.read_text()
