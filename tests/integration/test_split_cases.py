@@ -14,7 +14,7 @@ from tools.harness.processes import REPOSITORY_ROOT
 CASE_DIRECTORY = REPOSITORY_ROOT / "tests/data/split-cases"
 RECORDING_DIRECTORY = REPOSITORY_ROOT / "tests/data/recordings"
 OPEN_BUGS: set[str] = set()
-EXPECTED_FAILURE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
+EXPECTED_FAILURE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 CASES = [pytest.param(name, marks=[EXPECTED_FAILURE] if name in OPEN_BUGS else [])
          for name in sorted(str(path.parent.relative_to(CASE_DIRECTORY))
                             for path in CASE_DIRECTORY.rglob("expected.json"))]

@@ -8,7 +8,7 @@ import pytest
 from tests.simulation.sweep import Result, list_failures, run_seed
 
 DIRECTORY = Path(__file__).with_name("known-failures")
-EXPECTED_FAILURE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
+EXPECTED_FAILURE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
 
 def run_plan(plan_file: Path, seed: int) -> Result:

@@ -108,7 +108,7 @@ TEST(AddressOwnership, PartitionedNewOwnerKeepsTheMediaOfAReleasedAddress) {
   EXPECT_EQ(result.withheld_count + result.lost_count, 0);
 }
 
-// Expected to fail: a known issue in README.md.
+// Expected to fail: a known issue.
 TEST(AddressOwnership, PartitionedNewOwnerKeepsTheMediaOfAFailedOwner) {
   const CallResult result = move_address_to_partitioned_node(/*is_release_registered=*/false);
   EXPECT_EQ(result.foreign_count, 0);
@@ -380,7 +380,7 @@ TEST(AddressOwnership, CallWithoutAByeDiscoversNoAddressAfterItsMediaTimeout) {
     EXPECT_NE(record.expectation().expected_node(), kOtherRelay);
 }
 
-// Its last check is expected to fail: a known issue in README.md.
+// Its last check is expected to fail: a known issue.
 TEST(AddressOwnership, DelayedBindingGivesNoGapToACallOnAnOutsideRelay) {
   const auto count_gaps = [](TimeRange partition) {
     Fabric fabric;

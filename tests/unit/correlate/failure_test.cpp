@@ -648,7 +648,7 @@ TEST(FailureTest, UdpFloodLeavesTheMemoryThatEstablishedCallsNeed) {
   for (const Call& call : calls) expect_exact_call(fabric, call);
 }
 
-// Expected to fail: a known issue in README.md.
+// Expected to fail: a known issue.
 TEST(FailureTest, CallThatIsAdmittedWhileAFloodFillsTheMemoryHasNoGap) {
   Fabric fabric(Fabric::Layout::kCluster, 2 << 20);
   const Call call = make_call(1);

@@ -205,7 +205,7 @@ TEST(MissedSignalingTest, RemovingAnyMessagesMergesNoCalls) {
   }
 }
 
-// README.md describes these known issues.
+// docs/known-issues.md describes these known issues.
 TEST(MissedSignalingTest, KnownIssueOutageHidesAByeAndTheSetupOfACallWithBothTags) {
   OutageRun run({send_call_with_constant_tag, send_call_with_constant_tag, 5});
   const Steps steps = run.get_script().get_steps();

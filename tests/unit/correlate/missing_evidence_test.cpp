@@ -145,7 +145,7 @@ TEST_F(DirectDialogTest, ByeConfirmsAStreamBetweenPausesAfterAGatewayOutage) {
   EXPECT_EQ(fabric.check_call(first).withheld_count, 0);
 }
 
-// Expected to fail: a known issue in README.md.
+// Expected to fail: a known issue.
 TEST_F(DirectDialogTest, ByeConfirmsAStreamWithoutEarlierMediaAfterAGatewayOutage) {
   send_proxied_setup();
   send_audio(3.31, 9, first, 10);

@@ -1,4 +1,5 @@
-// Each test expects the failure of a check of the right answer. README.md describes these known issues.
+// Each test expects the failure of a check of the right answer. docs/known-issues.md describes these known
+// issues.
 
 #include <gtest/gtest-spi.h>
 

@@ -1801,7 +1801,7 @@ TEST_F(ManifestTest, ShedCallIsNotCapturedUnlessAlreadySealed) {
   EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("relay shed -300 67"));
 }
 
-// Expected to fail: a known issue in README.md.
+// Expected to fail: a known issue.
 TEST_F(ManifestTest, LateRefusalGivesNoGapOnANodeThatCapturedTheCall) {
   add_answered_call(30);
   add_bye(30);

@@ -65,7 +65,7 @@ TEST_F(ControlTest, DeletedSessionStopsCountingWhileTheProxysUpdatesAreDelayed) 
   EXPECT_EQ(nodes["relay"].tracker->get_statistics().active_call_count, 0u);
 }
 
-// Expected to fail: a known issue in README.md.
+// Expected to fail: a known issue.
 TEST_F(ControlTest, OverloadedRelayAdmitsTheLegOfATransferWhileTheProxysUpdatesAreDelayed) {
   offer_call();
   answer_call();

@@ -72,7 +72,7 @@ TEST(Conservation, AlternatingOwnersWithOneLegIdGetOneTrackEach) {
   EXPECT_EQ(std::vector<int>(counts.begin(), counts.end()), (std::vector{2, 1}));
 }
 
-// Expected to fail: a known issue in README.md.
+// Expected to fail: a known issue.
 TEST(Conservation, AmbiguousRangeWithoutPacketsGivesNoGap) {
   const LegId leg = {1, 1};
   const Decision decision = decide_owner(

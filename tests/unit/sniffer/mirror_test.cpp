@@ -79,7 +79,7 @@ TEST_P(MirrorTest, OwnDiskBoundsTheLossOfAPowerFailureWhileTheMirrorStalls) {
     ASSERT_TRUE(time >= failure_time - kMaxLossWindow && time < restart_time) << time - failure_time;
 }
 
-// Expected to fail: a known issue in README.md.
+// Expected to fail: a known issue.
 TEST_P(MirrorTest, DestructionBeforeAStalledMirrorIsReplacedHasABoundedLoss) {
   mirror_write_delays[find_relay_mirror().get_info().name()] = kMinute;
   cluster.run_for(450 * kMillisecond);
