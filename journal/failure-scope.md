@@ -49,7 +49,7 @@ unexplained stream from a NAT gave a gap to every unanswered offer from that NAT
 that the outage made ambiguous.
 
 Live, with 48 nodes on a machine with a load average of 130 to 160, a dead proxy affected 0.155% (7 calls with withheld packets), a rotation 0.130% (5 seals after 51 s, and 1 call
-with withheld packets) and a rolling restart none. A sequence of three reboots affected 0.59%, of which 23 of 25 were such seals. No run had a foreign packet or silent loss. These calls were not traced.
+with withheld packets) and a rolling restart, a dead relay, a dead idle gateway and a slow link none. A sequence of three reboots affected 0.59%, of which 23 of 25 were such seals. No run had a foreign packet or silent loss. These calls were not traced.
 
 The table's last row misses the limit of 0.1%. In that mix 80% of the calls take a port that has just been released, and a quarter have no visible relay control, so the dead
 proxy's calls do follow others on their ports. Those 17 calls were not traced.
