@@ -288,7 +288,6 @@ TEST_P(WavJumpTest, EarlyPacketWithATimestampJumpMovesNoEarlierAudio) {
 
 INSTANTIATE_TEST_SUITE_P(, WavJumpTest, testing::Values(std::pair(100, 3000), std::pair(20, 8)));
 
-// docs/known-issues.md describes this known issue.
 // The parameter is the index of the first packet after a jump of 60 s. Packets 80 to 95 arrive at once.
 class WavSpikeTest : public WavWriterTest, public testing::WithParamInterface<int> {};
 
