@@ -16,3 +16,8 @@ def read_fields(capture_file, field, display_filter="frame"):
 
 def assert_no_malformed_packet(capture_file):
     assert read_fields(capture_file, "frame.number", "_ws.malformed") == []
+
+
+def assert_only_needless_gaps(report):
+    """For a check without `--outage`, which also looks up every leg but calls each possible gap needless."""
+    assert report["violations"].keys() <= {"needless_gap"}, json.dumps(report, indent=1)

@@ -4,7 +4,7 @@ import json
 import time
 
 import pytest
-from assertions import assert_passed
+from assertions import assert_only_needless_gaps, assert_passed
 from fault_support import SINGLE_PATH, move_store_roles
 
 from tools.harness.cluster import start_cluster
@@ -58,6 +58,8 @@ def test_wrong_clocks_at_boot_delete_nothing_and_leave_later_calls_exact(tmp_pat
         assert_passed(report)
         assert report["missing_observation_count"] == 0 and report["gaps"] == {}
         assert parse_time(get_status(cluster)["time"]) < time.time() + 1
+        for traffic in earlier_traffic, later_traffic:
+            assert_only_needless_gaps(traffic.check_calls(client_count=2))
         for name in clocks:
             assert "restarting the roles" in cluster.nodes[name].log_file.read_text()
 

@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlencode, urlsplit
 
 import pytest
-from assertions import assert_passed
+from assertions import assert_only_needless_gaps, assert_passed
 from fault_support import (
     SINGLE_PATH,
     assert_only_lossy_faults_leave_gaps,
@@ -276,3 +276,4 @@ def test_paused_node_catches_up(finished_run):
     report = finished_run.check_calls("--sample", 100, *outages)
     assert_passed(report)
     assert report["dump_digest"] == expected_digest
+    assert_only_needless_gaps(finished_run.check_calls("--sample", 100))

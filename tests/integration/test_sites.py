@@ -6,6 +6,7 @@ import re
 import time
 
 import pytest
+from assertions import assert_only_needless_gaps
 
 from tools.harness.cluster import add_service_nodes, get_call_path, start_cluster
 from tools.harness.faults.network import partition_node
@@ -64,6 +65,7 @@ def test_cutting_off_a_site_affects_only_its_own_calls(tmp_path):
             for site in ("site2", "site3"):
                 url = cluster.nodes["index2"].url
                 assert_exact(playback.check_calls("--site", site, "--url", url, *outages))
+                assert_only_needless_gaps(playback.check_calls("--site", site, "--url", url))
             calls = [call for call in list_calls(SCENARIO) if "relay1" in call["nodes"]]
             path = get_call_path(min(calls, key=lambda call: call["end_seconds"])["call_ids"][0]) + "/pcapng"
             for node in ("index1", "index2"):

@@ -52,7 +52,7 @@ pb::Manifest remove_recovery_lag(pb::Manifest manifest, const std::vector<traffi
   constexpr Duration kMaxRecoveryLag = 20 * kSecond;
   const auto is_recovery_lag = [&](const pb::ManifestGap& gap) {
     return std::ranges::any_of(faults, [&](const traffic::NodeWindow& fault) {
-      return fault.node == gap.node() && fault.end < gap.range().start() &&
+      return fault.start > 0 && fault.node == gap.node() && fault.end < gap.range().start() &&
              gap.range().start() - fault.end <= kMaxRecoveryLag;
     });
   };

@@ -43,7 +43,7 @@ TEST_F(SealCheckTest, OnlyAPossibleGapJustAfterAFaultOfItsNodeIsRecoveryLag) {
   gap.set_node("gw1");
   gap.mutable_range()->set_start(88 * kSecond);
   const auto count_remaining = [&](const char* node, int fault_end_second) {
-    return remove_recovery_lag(manifest_, {{node, 0, fault_end_second * kSecond}}).possible_gaps_size();
+    return remove_recovery_lag(manifest_, {{node, kSecond, fault_end_second * kSecond}}).possible_gaps_size();
   };
   EXPECT_EQ(count_remaining("gw1", 85), 0);
   EXPECT_EQ(count_remaining("gw2", 85), 1);
