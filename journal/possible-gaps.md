@@ -34,9 +34,14 @@ the same record, and a retry after 503 to it was then a silent loss, where 0.4.0
 
 At first the sealer still read all coverage for a call whose node had an outage, or whose hop had more packets at its receiver than at its sender, and gave
 `address_moved` gaps to every sniffer that was down. With 20 nodes down that is 20 gaps for a duplicated packet. These are now possible gaps, so `gaps` and the revision depend only on the
-call's own nodes. A review objected that a dump then says "No gaps" although its own records show a loss. So a call without another gap gets one on a sender that lacks
-packets of its hop, or on a node that saw none of the SIP that was sent to it. That gap also appears while no sniffer is down; generated traffic has no such difference, and real
-networks are not measured. A gap for the whole hour after a node releases any address would mark all its calls, so only media that stops on it in that time is a gap.
+call's own nodes. Two alternatives were rejected by reading:
+
+- A gap on the sender of such a hop needs no other coverage, but would appear while no sniffer is down, when no capture can be missing.
+- A gap for the whole hour after a node releases any address would mark all its calls. Only media that stops on it in that time is a gap.
+
+A review objected that a dump then says "No gaps" although its own records show a loss, so c2940a9 tried the first of them, for calls without another gap. It gave needless
+`address_moved` gaps in 5 simulated runs, and was reverted: `difficult_calls.json` 128, `all_features.json` 12 and 121, and the plans 4002177 and 1012371. Of the four calls that
+were printed, three had T.38 and one had unannounced early media. Why their two ends' counts differ was not traced.
 
 The comparison of dialog messages between nodes is deleted, because the outage of any node that can carry SIP is listed without a trace.
 

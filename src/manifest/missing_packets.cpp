@@ -66,7 +66,7 @@ class HopEnd {
     for (const auto& [interface, streams] : records_) {
       Counts sum;
       for (const auto& [start, stream] : streams) {
-        sum.captured += stream->packet_count() - stream->duplicate_packet_count();
+        sum.captured += stream->packet_count();
         sum.lost += stream->lost_packet_count();
       }
       maximum = std::max(maximum, sum);
@@ -138,10 +138,11 @@ RangeSet find_absent_streams(const Call& call, const std::set<std::string>& node
   return times;
 }
 
-RangeSet find_hop_mismatches(const Call& call, const std::set<std::string>& senders) {
+RangeSet find_hop_mismatches(const Call& call, const std::set<std::string>& nodes) {
   using StreamKey = std::tuple<std::string_view, std::string_view, std::string_view, uint32_t>;
   std::map<StreamKey, std::map<std::string_view, HopEnd>> hops;
   for (const pb::Record* record : call.get_records(pb::Record::kStream)) {
+    if (!nodes.contains(record->node())) continue;
     const pb::StreamRecord& stream = record->stream();
     const StreamKey key = {stream.protocol(), stream.source(), stream.destination(), stream.ssrc()};
     hops[key][record->node()].add_record(stream);
@@ -152,13 +153,13 @@ RangeSet find_hop_mismatches(const Call& call, const std::set<std::string>& send
     for (const auto& [node, end] : ends) {
       for (const auto& [other_node, other] : ends) {
         // A network can lose packets, but it cannot deliver one that was not sent.
-        if (node == other_node || !end.is_sender() || !senders.contains(std::string(node))) continue;
+        if (node == other_node || !end.is_sender()) continue;
         mismatches.add_ranges(is_rtp ? end.find_missing_times(other)
                                      : end.find_unsequenced_missing_times(other));
       }
     }
   }
-  mismatches.add_ranges(find_absent_streams(call, senders, Direction::kEgress));
+  mismatches.add_ranges(find_absent_streams(call, nodes, Direction::kEgress));
   return mismatches;
 }
 

@@ -15,7 +15,7 @@ RangeSet find_sequence_losses(const pb::StreamRecord& stream);
 // of the hop captured them.
 RangeSet find_absent_streams(const Call& call, const std::set<std::string>& nodes, Direction direction);
 
-// Returns the times at which one of `senders` lacks packets that the receiver of its hop captured.
-RangeSet find_hop_mismatches(const Call& call, const std::set<std::string>& senders);
+// Returns the times at which the sender of a hop between `nodes` lacks packets that its receiver captured.
+RangeSet find_hop_mismatches(const Call& call, const std::set<std::string>& nodes);
 
 }  // namespace callcap

@@ -180,23 +180,6 @@ RangeSet find_possible_move_times(const Call& call, const CallEnd& end, const Co
   return times;
 }
 
-RangesByNode find_missing_hops(const Call& call, const CallEnd& end, const CoverageTable& coverage) {
-  const std::set<std::string> nodes = call.get_nodes();
-  if (!is_published_until(coverage, nodes, call.get_shards(), end.time + kTailDuration)) return {};
-  const TimeRange window = {call.get_start(), end.time + kMediaTrailDuration};
-  const bool has_mismatch = !find_hop_mismatches(call, nodes).is_empty();
-  RangesByNode missing;
-  for (const std::string& node : nodes) {
-    if (is_bypassed(call, node, {}) && !find_standby_windows(call, end, window).contains(node)) {
-      missing[node].add_range(window);
-    } else if (has_mismatch && find_alternative_nodes(call, node, end.time + kTailDuration).empty()) {
-      // A known other owner has the packets, or a gap of its own.
-      missing[node] = find_hop_mismatches(call, {node}).get_intersection(window);
-    }
-  }
-  return missing;
-}
-
 RangesByNode find_reported_takeovers(const Call& call, const CallEnd& end, const CoverageTable& coverage) {
   RangesByNode takeovers;
   for (const UnattributedMedia* media : list_unattributed_media(call, end, coverage)) {

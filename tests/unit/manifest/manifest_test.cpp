@@ -445,8 +445,7 @@ TEST_F(ManifestTest, PacketThatTheSenderOfAHopLacksIsAPossibleGapOfARelayThatIsD
   EXPECT_THAT(describe_possible_gaps(), IsEmpty());
   set_coverage("other", {{-1000, 10}, {20, 29}, {30, 20000}});
   set_traffic("other", pb::Coverage::MEDIA);
-  EXPECT_THAT(describe_gaps(build_single_manifest()),
-              ElementsAre(testing::StartsWith("relay address_moved")));
+  EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
   EXPECT_THAT(describe_possible_gaps(), ElementsAre("other node_down 10 20", "other node_down 29 30"));
 
   // Without a missing sequence number, only the first or the last packet can be missing.
@@ -488,11 +487,7 @@ class ShortMoveTest : public ManifestTest {
   bool has_possible_gap_on_other() {
     set_traffic("other", pb::Coverage::MEDIA);
     EXPECT_FALSE(has_gap_on_other());
-    const bool is_listed = describe_possible_gaps() == std::vector<std::string>{"other node_down 10 20"};
-    if (is_listed)
-      EXPECT_THAT(describe_gaps(build_single_manifest()),
-                  Contains(testing::StartsWith("relay address_moved")));
-    return is_listed;
+    return describe_possible_gaps() == std::vector<std::string>{"other node_down 10 20"};
   }
 
   bool has_gap_on_other() {
