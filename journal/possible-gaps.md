@@ -41,7 +41,8 @@ call's own nodes. Two alternatives were rejected by reading:
 
 A review objected that a dump then says "No gaps" although its own records show a loss, so c2940a9 tried the first of them, for calls without another gap. It gave needless
 `address_moved` gaps in 5 simulated runs, and was reverted: `difficult_calls.json` 128, `all_features.json` 12 and 121, and the plans 4002177 and 1012371. Of the four calls that
-were printed, three had T.38 and one had unannounced early media. Why their two ends' counts differ was not traced.
+were printed, three had T.38 and one had unannounced early media. Why their two ends' counts differ was not traced. The revert made the plan 711309 a silent loss, so one half
+came back: a node that saw none of the SIP that was sent to it gets a gap. All six runs pass with that.
 
 The comparison of dialog messages between nodes is deleted, because the outage of any node that can carry SIP is listed without a trace.
 

@@ -573,7 +573,14 @@ std::vector<pb::ManifestGap> find_gaps_until(const Call& call, const CallEnd& en
 
 std::vector<pb::ManifestGap> find_live_gaps(const Call& call, const CallEnd& end,
                                             const CoverageTable& coverage) {
-  return find_gaps_until(call, end, coverage, end.time + kTailDuration);
+  std::vector<pb::ManifestGap> gaps = find_gaps_until(call, end, coverage, end.time + kTailDuration);
+  // Any other gap can explain why two nodes differ.
+  if (!gaps.empty()) return gaps;
+  for (const auto& [node, ranges] : find_bypassed_nodes(call, end, coverage)) {
+    append_gaps(gaps, node, ranges, get_gap_reason_name(GapReason::kAddressMoved),
+                fmt::format("{} lacks packets that another node exchanged with its address", node));
+  }
+  return gaps;
 }
 
 std::vector<pb::ManifestGap> find_provisional_gaps(const Call& call, CallEnd end,

@@ -180,6 +180,18 @@ RangeSet find_possible_move_times(const Call& call, const CallEnd& end, const Co
   return times;
 }
 
+RangesByNode find_bypassed_nodes(const Call& call, const CallEnd& end, const CoverageTable& coverage) {
+  const std::set<std::string> nodes = call.get_nodes();
+  if (!is_published_until(coverage, nodes, call.get_shards(), end.time + kTailDuration)) return {};
+  const TimeRange window = {call.get_start(), end.time + kMediaTrailDuration};
+  RangesByNode bypassed;
+  for (const std::string& node : nodes) {
+    if (is_bypassed(call, node, {}) && !find_standby_windows(call, end, window).contains(node))
+      bypassed[node].add_range(window);
+  }
+  return bypassed;
+}
+
 RangesByNode find_reported_takeovers(const Call& call, const CallEnd& end, const CoverageTable& coverage) {
   RangesByNode takeovers;
   for (const UnattributedMedia* media : list_unattributed_media(call, end, coverage)) {

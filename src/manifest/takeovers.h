@@ -11,6 +11,10 @@ using RangesByNode = std::map<std::string, RangeSet>;
 // not capturing or had released an address, or the call lacks packets.
 RangeSet find_possible_move_times(const Call& call, const CallEnd& end, const CoverageTable& coverage);
 
+// Returns the nodes of the call that saw none of the SIP that another node sent to their address, with the
+// call's time. Empty until all its nodes have published the whole call.
+RangesByNode find_bypassed_nodes(const Call& call, const CallEnd& end, const CoverageTable& coverage);
+
 // Returns the times at which each node reported unattributed media that can be the call's.
 RangesByNode find_reported_takeovers(const Call& call, const CallEnd& end, const CoverageTable& coverage);
 
