@@ -2,7 +2,7 @@
 
 The product, its generator and its checker were written together, so they can share a mistake. `tests/audit` was written
 by a model that wrote none of them, from the five promises and the manual. It read the product's source only after the
-check had run, and then wrote some of the fixes below. [docs/testing.md](../docs/testing.md#independent-audit) has the
+check had run, and then wrote some of the fixes below. [docs/testing.md](../docs/design/testing.md#independent-audit) has the
 commands.
 
 ## Promises
@@ -285,7 +285,7 @@ clients download uncompressed dumps. **Run 15 has the final C++ source, 0a53d9d.
 | B: `unavailable` from working nodes; of those, for calls outside the lost site | 3,570; 0 | 548; 0 | 25; 0 |
 | Foreign packets, silent losses, changed or shrunk dumps | 0 | 0 | 0 |
 
-[Performance](../docs/performance.md#three-sites) has the figures of run 15 without faults. Per wire byte, run 13 sent 0.0125 bytes between sites and 0.66
+[Performance](../docs/operator/performance.md#three-sites) has the figures of run 15 without faults. Per wire byte, run 13 sent 0.0125 bytes between sites and 0.66
 in all, wrote 1.11 and stored 0.196. Its fetch p99 was 331, 293 and 521 ms.
 
 | Violation | Runs: calls | Cause | Outcome |

@@ -8,7 +8,7 @@ weaker durability bound, and with at most 0.29 cores on a relay with 2,000 calls
 
 ## Design
 
-1. **A node that has the payloads encodes the call.** [Storage](../docs/storage.md#the-encoder) has the rule. Its own fragment reaches
+1. **A node that has the payloads encodes the call.** [Storage](../docs/design/storage.md#the-encoder) has the rule. Its own fragment reaches
    the encoder without a copy. The other nodes send [packed fragments](../docs/formats/packed-fragment.md).
 2. **The capture log is [compressed](../docs/formats/log-batch.md#compression)**, in the pass that used to copy a batch to its buffer.
 3. **A checkpoint is a job of its own**, during which the slice's last batch is written and ring space is released.

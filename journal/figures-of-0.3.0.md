@@ -1,6 +1,6 @@
 # The figures of release 0.3.0
 
-These are its results against the targets of that time, at default settings unless marked. [Performance](../docs/performance.md) has
+These are its results against the targets of that time, at default settings unless marked. [Performance](../docs/operator/performance.md) has
 the current targets and figures.
 
 Each local cluster has 12 nodes on one 32-vCPU AMD EPYC virtual machine with one virtio disk:
@@ -18,13 +18,13 @@ Local figures are from machine B.
 |---|---|---|---|---|
 | Disk bytes per wire byte, with index and redundancy | 0.20 | 0.188 | Yes | 1 |
 | The same on relay-only G.711 | 0.30 | 0.247 | Yes | 2 |
-| Observations per CPU-second, all nodes and the hook | 4 times the fastest correlating tool | 434,000, or [1.9 times pcapsipdump](../docs/performance.md#other-tools); 2.8 times in the second half of the traffic | **No** | 1 |
+| Observations per CPU-second, all nodes and the hook | 4 times the fastest correlating tool | 434,000, or [1.9 times pcapsipdump](../docs/operator/performance.md#other-tools); 2.8 times in the second half of the traffic | **No** | 1 |
 | Relay with 2,000 calls: CPU with the hook | 0.5 cores | 0.18 in the process and 0.11 in the hook | Yes | 2 |
 | Its peak memory with the rings | 1 GiB | 879 MiB | Yes | 2 |
 | Fetch p99 under load, calls up to 3 minutes | 100 ms | 53 ms with 50 clients; 85 ms on [80 machines](fleet-test.md#on-80-machines); 291 ms on [400](fleet-test.md#the-second-run) (0.2.0) | Up to 80 machines | 3 |
 | The same while a node pauses or dies | 250 ms | 164 ms; up to 104 ms on 80 machines, and 461 ms on 400 (0.2.0) | Up to 80 machines | 3 |
 | Fetch of a one-hour call | 5 s | 0.38 to 0.50 s; 0.16 to 3.4 s on [simulated hard disks](fetch-path.md) (0.2.0) | Yes | 4 |
-| Lookup and number search p99, cold cache | 50 ms; 1 s | 22 ms; 239 ms | With 1/128 of a node's 30 days | [Index at size](../docs/performance.md#index-at-size) |
+| Lookup and number search p99, cold cache | 50 ms; 1 s | 22 ms; 239 ms | With 1/128 of a node's 30 days | [Index at size](../docs/operator/performance.md#index-at-size) |
 | Sniffer restarted within 2 s, 2,000 calls | No loss | No loss | Yes | [Fault suite](live-faults.md) |
 | Relay destroyed or without power, 2,000 calls | 250 ms lost | 62 ms; 17 ms. The [age of the mirror's copy](capture-log-io.md) has a p99 of 191 ms and a maximum of 262 ms (0.1.0) | Except that maximum | Fault suite |
 | 2,000 calls and 200,000 unrelated packets/s on one relay | No damaged call | All calls are exact with CPUs to spare. On a saturated machine a quarter have gaps (0.1.0) | Only with spare CPU | Fault suite |

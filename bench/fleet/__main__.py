@@ -1,4 +1,4 @@
-"""Runs one step of the fleet test on one machine. docs/performance.md lists the steps."""
+"""Runs one step of the fleet test on one machine. docs/operator/performance.md lists the steps."""
 
 import argparse
 import json

@@ -1,4 +1,4 @@
-# The label `kind` names the section of docs/alerts.md that has the procedure.
+# The label `kind` names the section of docs/operator/alerts.md that has the procedure.
 groups:
   - name: callcap-sealing-and-durability
     rules:

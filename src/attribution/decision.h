@@ -6,8 +6,8 @@
 
 #include "attribution/call_reference.h"
 
-// The facts about one range, and the function that decides its owner (docs/attribution.md). Every fact is an
-// enum whose default, kUnknown, eliminates no candidate.
+// The facts about one range, and the function that decides its owner (docs/design/attribution.md). Every fact
+// is an enum whose default, kUnknown, eliminates no candidate.
 namespace callcap {
 
 // The range's source is another range whose owner says something about this one's.

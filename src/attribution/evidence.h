@@ -2,7 +2,7 @@
 
 #include "attribution/range_source.h"
 
-// The entry point of the module: evaluate_range decides the owner of one range (docs/attribution.md).
+// The entry point of the module: evaluate_range decides the owner of one range (docs/design/attribution.md).
 namespace callcap {
 
 struct Evaluation {

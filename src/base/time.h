@@ -6,7 +6,7 @@
 
 namespace callcap {
 
-// Microseconds since the Unix epoch. Cluster time (docs/architecture.md) unless a name says otherwise.
+// Microseconds since the Unix epoch. Cluster time (docs/design/architecture.md) unless a name says otherwise.
 using Timestamp = int64_t;
 // Microseconds.
 using Duration = int64_t;

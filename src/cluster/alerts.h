@@ -9,7 +9,7 @@
 
 namespace callcap {
 
-// A kind of state that threatens a promise. Each has a section in docs/alerts.md and a rule in
+// A kind of state that threatens a promise. Each has a section in docs/operator/alerts.md and a rule in
 // packaging/monitoring/alerts.yml.
 struct AlertKind {
   enum class Severity : uint8_t {

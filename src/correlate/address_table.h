@@ -8,7 +8,7 @@
 namespace callcap {
 
 // One node's knowledge of who owns each address: the membership's topology, and the claims of nodes that
-// carry media of an address which that topology may not give to them. See docs/addresses.md.
+// carry media of an address which that topology may not give to them. See docs/design/addresses.md.
 class AddressTable {
  public:
   AddressTable(std::string node, const Topology& registered)

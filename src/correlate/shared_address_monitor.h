@@ -6,7 +6,7 @@
 namespace callcap {
 
 // Watches this node's media on addresses that another node owns or has owned. Such an address can move
-// without a change of the topology. See docs/addresses.md.
+// without a change of the topology. See docs/design/addresses.md.
 class SharedAddressMonitor {
  public:
   explicit SharedAddressMonitor(EngineState& state) : state_(state) {}

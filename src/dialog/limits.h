@@ -6,7 +6,7 @@
 
 namespace callcap::dialog {
 
-// Per leg. docs/correlation.md states what happens beyond each.
+// Per leg. docs/design/correlation.md states what happens beyond each.
 inline constexpr size_t kMaxAttemptCount = 128;
 inline constexpr size_t kMaxDialogCount = 128;
 inline constexpr size_t kMaxDialogRequestCount = 16;

@@ -21,8 +21,8 @@ class QuestionSink {
 };
 
 // Gets each final question to every node that has one of its legs. Either the sender finds that node in the
-// index, or the node published late and finds the question. docs/directory.md has the argument. Used on the
-// event loop only, and destroyed after the loop has stopped.
+// index, or the node published late and finds the question. docs/design/directory.md has the argument. Used
+// on the event loop only, and destroyed after the loop has stopped.
 class QuestionRouter {
  public:
   // This node needs no stored question before `read_until`. `sink` must outlive the router.

@@ -16,7 +16,7 @@ class DtmfLister {
 
   // Takes the same input as DumpWriter::add_slice.
   Status add_slice(std::vector<Fragment> fragments) { return merger_.add_slice(std::move(fragments)); }
-  // Returns the body that docs/api.md describes.
+  // Returns the body that docs/user/api.md describes.
   StatusOr<nlohmann::ordered_json> finish_list();
 
  private:

@@ -19,7 +19,7 @@ class LadderBuilder {
   // Observations come in the order of the dump. Their interface_index is ignored, and so is media.
   void add_observation(const std::string& node, const CaptureInterface& interface, Observation observation);
 
-  // Returns the participants and the messages, as documented in docs/api.md.
+  // Returns the participants and the messages, as documented in docs/user/api.md.
   nlohmann::ordered_json finish_ladder();
 
  private:

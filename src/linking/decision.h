@@ -8,7 +8,8 @@
 #include "base/time.h"
 
 // The facts about the possible parents of one leg, and the function that decides among them
-// (docs/correlation.md). Every fact is an enum whose default, kUnknown, proves nothing and removes no gap.
+// (docs/design/correlation.md). Every fact is an enum whose default, kUnknown, proves nothing and removes no
+// gap.
 namespace callcap::linking {
 
 // What the leg has of the candidate.

@@ -3,7 +3,8 @@
 #include "fragment/fragment.h"
 #include "manifest/call_end.h"
 
-// Finds the times at which a call's records show that packets bypassed its nodes. See docs/addresses.md.
+// Finds the times at which a call's records show that packets bypassed its nodes. See
+// docs/design/addresses.md.
 namespace callcap {
 
 bool has_withheld_packets(const Call& call, const std::string& node);

@@ -3,7 +3,7 @@
 #include "manifest/call_end.h"
 
 // Finds the outages that can hide a part of a call which no captured message names. Unlike gaps, they depend
-// on the coverage of all sniffers, so only a lookup lists them. See docs/index.md.
+// on the coverage of all sniffers, so only a lookup lists them. See docs/design/index.md.
 namespace callcap {
 
 // Returns the time whose outages can hide a part of `call`. `end` is 0 if that is in progress.

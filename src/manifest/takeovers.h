@@ -2,7 +2,8 @@
 
 #include "manifest/call_end.h"
 
-// Finds the nodes that may have carried a call's addresses without knowing the call. See docs/addresses.md.
+// Finds the nodes that may have carried a call's addresses without knowing the call. See
+// docs/design/addresses.md.
 namespace callcap {
 
 using RangesByNode = std::map<std::string, RangeSet>;

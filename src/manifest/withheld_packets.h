@@ -3,7 +3,7 @@
 #include "manifest/call.h"
 
 // Packets without an owner are stored under the id of their stream, which gaps refer to. See
-// docs/accounting.md.
+// docs/design/accounting.md.
 namespace callcap {
 
 // Returns the streams that hold packets which a gap among `records` claims and no fragment among them has

@@ -9,7 +9,7 @@
 
 namespace callcap {
 
-// The validated settings of `callcap node`. docs/configuration.md describes them.
+// The validated settings of `callcap node`. docs/operator/configuration.md describes them.
 struct NodeOptions {
   std::string name;
   std::string failure_domain;

@@ -4,7 +4,7 @@
 
 namespace callcap {
 
-// The options that start with --object-store. docs/object-store.md describes them.
+// The options that start with --object-store. docs/operator/object-store.md describes them.
 struct S3Options {
   std::string url;       // Empty if the node has no object store.
   std::string endpoint;  // For an s3:// URL. Empty for that of Amazon S3.

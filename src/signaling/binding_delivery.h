@@ -4,7 +4,7 @@
 #include "signaling/tracker_state.h"
 
 // Delivers the bindings that this node derived to every owner of their address, and holds those that it is
-// given. See docs/addresses.md.
+// given. See docs/design/addresses.md.
 namespace callcap::signaling {
 
 // Returns the nodes that may carry packets of `address` in `range`, allowing for the time to notice a change.

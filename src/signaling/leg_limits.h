@@ -4,7 +4,7 @@
 
 #include "dialog/limits.h"
 
-// docs/correlation.md states what happens beyond each limit.
+// docs/design/correlation.md states what happens beyond each limit.
 namespace callcap::signaling {
 
 using dialog::kMaxAttemptCount;

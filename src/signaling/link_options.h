@@ -5,7 +5,7 @@
 
 namespace callcap {
 
-// What the operator declares about the B2BUAs, beyond the built-in rules of docs/correlation.md.
+// What the operator declares about the B2BUAs, beyond the built-in rules of docs/design/correlation.md.
 struct LinkOptions {
   std::vector<std::string> parent_headers;    // Each holds the Call-ID of the parent leg.
   std::vector<std::string> call_id_suffixes;  // A child's Call-ID is the parent's with one of these.

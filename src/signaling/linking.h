@@ -3,7 +3,7 @@
 #include "proto/signaling.pb.h"
 #include "signaling/sip_event.h"
 
-// The rules of docs/correlation.md that join legs into calls.
+// The rules of docs/design/correlation.md that join legs into calls.
 namespace callcap::signaling {
 
 // Does nothing if `child` has a parent or both legs are in one call.

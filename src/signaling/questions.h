@@ -6,7 +6,8 @@
 #include "proto/signaling.pb.h"
 #include "signaling/tracker_state.h"
 
-// Items for the nodes that have a leg of which this node knows only the Call-ID. See docs/directory.md.
+// Items for the nodes that have a leg of which this node knows only the Call-ID. See
+// docs/design/directory.md.
 namespace callcap::signaling {
 
 // If false, each question goes to all sniffers.

@@ -14,7 +14,7 @@ bool has_address_left(const TrackerState& state, const Leg& leg);
 
 // Follows the moves of SIP addresses. The nodes of such an address share no call state, so a leg that spans a
 // move expects all of them, and has a gap if its setup or a transaction may be divided among them. See
-// docs/addresses.md.
+// docs/design/addresses.md.
 class SipAddressMoves {
  public:
   explicit SipAddressMoves(TrackerState& state) : state_(state) {}

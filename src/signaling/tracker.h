@@ -70,8 +70,8 @@ inline bool may_be_signaling(const DecodedPacket& packet) {
 }
 
 // Derives legs, links, bindings and admission decisions from the signaling that one node sees. See
-// docs/correlation.md. It is a deterministic state machine without I/O or clock. One thread uses it at a
-// time.
+// docs/design/correlation.md. It is a deterministic state machine without I/O or clock. One thread uses it at
+// a time.
 class Tracker {
  public:
   Tracker(TrackerOptions options, std::shared_ptr<const Topology> topology);

@@ -7,9 +7,9 @@
 
 namespace callcap {
 
-// Decides for each HEP sender whether it is on time or in an outage (docs/correlation.md). Two kinds of
-// evidence advance its watermark, and no timeout does: the earliest send time of a copy, and the absence of
-// TLS records without a copy on hops that are captured.
+// Decides for each HEP sender whether it is on time or in an outage (docs/design/correlation.md). Two kinds
+// of evidence advance its watermark, and no timeout does: the earliest send time of a copy, and the absence
+// of TLS records without a copy on hops that are captured.
 class HepMonitor {
  public:
   // Stands for all senders on this node.

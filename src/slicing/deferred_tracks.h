@@ -51,7 +51,8 @@ struct DeferredTrack {
 };
 
 // Holds tracks until their ranges have final verdicts, and turns them into additional fragments and gaps. It
-// stores the packets that stay undecided, after which a verdict changes only records. See docs/accounting.md.
+// stores the packets that stay undecided, after which a verdict changes only records. See
+// docs/design/accounting.md.
 class DeferredTracks {
  public:
   // The arguments must outlive the object.

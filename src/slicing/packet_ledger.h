@@ -18,7 +18,7 @@ enum class PacketOutcome : uint8_t {
   kCount,
 };
 
-// Checks that each packet of a slice has exactly one outcome. See docs/accounting.md.
+// Checks that each packet of a slice has exactly one outcome. See docs/design/accounting.md.
 class PacketLedger {
  public:
   struct Imbalance {

@@ -65,7 +65,8 @@ struct LoadSample {
   TableUse fullest_table;
 };
 
-// Derives the admission of new calls from the node's load, as docs/overload.md describes. No I/O or clock.
+// Derives the admission of new calls from the node's load, as docs/design/overload.md describes. No I/O or
+// clock.
 class AdmissionController {
  public:
   static constexpr Duration kSampleInterval = 100 * kMillisecond;

@@ -4,7 +4,7 @@
 #include "proto/questions.pb.h"
 #include "proto/sniffer.pb.h"
 
-// A mirror sends the questions that the owner of a log had not finished. See docs/directory.md.
+// A mirror sends the questions that the owner of a log had not finished. See docs/design/directory.md.
 namespace callcap {
 
 // Returns the final questions in `updates`, which are for the directory.

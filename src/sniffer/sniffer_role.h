@@ -14,7 +14,7 @@
 
 namespace callcap {
 
-// docs/overload.md describes how the budgets control admission.
+// docs/design/overload.md describes how the budgets control admission.
 struct SnifferOptions {
   // Cores that the whole process may use. Without it, only a saturated capture thread limits admission.
   std::optional<double> cpu_budget;

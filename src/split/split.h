@@ -36,7 +36,7 @@ struct SplitOptions {
   std::function<void(const SplitReport&)> report_progress;  // Optional. Called often.
 };
 
-// Writes <id>.pcapng and <id>.json for each call in the input. See docs/split.md.
+// Writes <id>.pcapng and <id>.json for each call in the input. See docs/user/split.md.
 StatusOr<SplitReport> split_capture(const SplitOptions& options);
 
 }  // namespace callcap

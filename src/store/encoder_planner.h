@@ -13,7 +13,8 @@
 namespace callcap {
 
 // Makes the nodes that exchange a call's RTP choose the same encoder for a slice: the one with the highest
-// rank. A disagreement costs only traffic and disk space. See docs/storage.md. Used on the event loop only.
+// rank. A disagreement costs only traffic and disk space. See docs/design/storage.md. Used on the event loop
+// only.
 class EncoderPlanner {
  public:
   struct Placement {

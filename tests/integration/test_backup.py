@@ -1,4 +1,4 @@
-"""Backs up and restores the index with the commands of docs/backup.md."""
+"""Backs up and restores the index with the commands of docs/operator/backup.md."""
 
 import json
 import os

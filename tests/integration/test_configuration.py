@@ -124,6 +124,6 @@ def test_unknown_topology_key_is_an_error(tmp_path):
 
 def test_every_node_option_is_documented():
     options = set(re.findall(r"^ +--([a-z-]+)", run_command(CALLCAP, "node", "--help").stdout, re.MULTILINE))
-    page = (REPOSITORY_ROOT / "docs/configuration.md").read_text()
+    page = (REPOSITORY_ROOT / "docs/operator/configuration.md").read_text()
     documented = set(re.findall(r"`(?:--)?([a-z-]+)`", page))
     assert "roles" in options and options - documented == set()

@@ -1,4 +1,4 @@
-"""Performs the procedures of docs/deployment.md in order, on one hand-started cluster that captures calls."""
+"""Performs the procedures of docs/operator/deployment.md in order, on one cluster that captures calls."""
 
 import contextlib
 import json
@@ -142,7 +142,7 @@ def test_every_alert_has_a_rule_and_a_procedure(deployment):
     kinds = set(re.findall(r'callcap_alert\{kind="(\w+)"\}', deployment.get_resource("gateway", "/metrics")))
     rules = (REPOSITORY_ROOT / "packaging/monitoring/alerts.yml").read_text()
     rule_kinds = re.findall(r"kind: (\w+)", rules)
-    sections = re.findall(r"(?m)^### (\w+)$", (REPOSITORY_ROOT / "docs/alerts.md").read_text())
+    sections = re.findall(r"(?m)^### (\w+)$", (REPOSITORY_ROOT / "docs/operator/alerts.md").read_text())
     assert len(rule_kinds) == rules.count("- alert:")
     assert set(re.findall(r'kind="(\w+)"', rules)) < kinds <= set(rule_kinds) == set(sections)
 

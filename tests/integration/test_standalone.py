@@ -1,4 +1,4 @@
-"""Runs a standalone node with the commands of docs/deployment.md, outside the checkout."""
+"""Runs a standalone node with the commands of docs/operator/deployment.md, outside the checkout."""
 
 import contextlib
 import functools

@@ -385,7 +385,7 @@ class CallChecker {
   }
 
   // Only the receiver sees a packet that an outside relay misroutes, and only the proxy knows the port's
-  // previous call. See "What no capture can decide" in docs/attribution.md.
+  // previous call. See "What no capture can decide" in docs/design/attribution.md.
   bool is_unrecognizable(const ExpectedObservation& observation) const {
     if (!observation.is_misrouted_outside) return false;
     const CallOutline& call = model_.get_calls()[index_];

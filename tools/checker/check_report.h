@@ -8,7 +8,7 @@
 
 namespace callcap::traffic {
 
-// docs/testing.md defines each kind.
+// docs/design/testing.md defines each kind.
 enum class Violation : uint8_t {
   kForeignPacket,
   kSilentLoss,

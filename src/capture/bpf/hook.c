@@ -1,5 +1,5 @@
-// The passive tc hook. It copies frames into three rings and never changes or drops one. docs/capture.md
-// describes which frames go to which ring.
+// The passive tc hook. It copies frames into three rings and never changes or drops one.
+// docs/design/capture.md describes which frames go to which ring.
 
 #include <linux/pkt_cls.h>
 

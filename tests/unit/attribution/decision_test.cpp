@@ -199,7 +199,7 @@ TEST(DecisionTest, OnlyStreamDoesNotDecideAgainstAnotherHolderOnItsHost) {
   EXPECT_TRUE(decide_between(SourceKind::kNone, Completeness::kAllBindings, {silent, other}).has_owner);
 }
 
-// The example in docs/attribution.md.
+// The example in docs/design/attribution.md.
 TEST(DecisionTest, LaterFactsDecideBetweenAStaleSenderAndTheNextCall) {
   const CandidateFacts first = {Lineage::kOwner, AddressMatch::kHost, Timing::kAfterEnd};
   const auto list_remaining = [&](Exclusivity exclusivity, Lifetime lifetime) -> int {

@@ -1,4 +1,4 @@
-// Each test causes alerts, and ends them with the procedure in docs/alerts.md.
+// Each test causes alerts, and ends them with the procedure in docs/operator/alerts.md.
 
 #include "index/rpc_methods.h"
 #include "protocol/ip_reassembler.h"

@@ -1,4 +1,4 @@
-"""Checks a recorded history against the promises in docs/guarantees.md."""
+"""Checks a recorded history against the promises in docs/design/guarantees.md."""
 
 import struct
 from collections import Counter, defaultdict
