@@ -2,7 +2,7 @@
 
 The product, its generator and its checker were written together, so they can share a mistake. `tests/audit` was written
 by a model that wrote none of them, from the five promises and the manual. It read the product's source only after the
-check had run, and then wrote some of the fixes below. [docs/testing.md](../docs/design/testing.md#independent-audit) has the
+check had run, and then wrote some of the fixes below. [docs/testing.md](../docs/development/testing.md#independent-audit) has the
 commands.
 
 ## Promises

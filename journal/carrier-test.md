@@ -5,7 +5,7 @@
 Release 0.3.0 was exact on every generated call, but not on calls recorded from Kamailio and rtpengine. The generator and the product
 shared their author's beliefs about what a proxy and a relay do. We needed a test whose traffic comes from the real servers, whose truth
 comes from neither callcap nor the generator, and which is large enough to show a fault in one of 10,000 calls.
-[The manual](../docs/design/carrier-test.md) describes the result.
+[The manual](../docs/development/carrier-test.md) describes the result.
 
 ## Options
 

@@ -3,7 +3,7 @@
 ## Release 0.4.0: drawn plans
 
 The simulation of 0.3.0 passed although that release lost packets with a one-hour outage or a wrong clock at boot, because its faults
-were short, sequential and on one node. Now a seed draws the whole [plan](../docs/design/simulation.md#plans), and the lookups use the
+were short, sequential and on one node. Now a seed draws the whole [plan](../docs/development/simulation.md#plans), and the lookups use the
 API's own `not_found` logic.
 
 An idle hour of a running cluster costs about 1.7 CPU-seconds, nearly all in heartbeats and polls. Skipping those would skip the

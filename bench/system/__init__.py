@@ -1,1 +1,1 @@
-"""The system benchmark. docs/design/testing.md describes its method."""
+"""The system benchmark. docs/development/testing.md describes its method."""

@@ -12,7 +12,7 @@ namespace callcap {
 
 inline constexpr RpcMethod<pb::Empty, pb::ClockProbeResponse> kProbeClock{"clock.probe"};
 
-// Keeps cluster time by probing the ClockSources. docs/operator/cluster-time.md has the rules.
+// Keeps cluster time by probing the ClockSources. docs/design/cluster-time.md has the rules.
 class SynchronizedClock : public ClusterClock {
  public:
   // Running roles cannot follow a step of the time. If one is needed, the clock becomes unconfirmed and calls

@@ -57,7 +57,7 @@ struct ClusterLayout {
 // Two proxies, two relays, two gateways, three index nodes and three store nodes, each with one role.
 std::string make_default_topology();
 
-// `directory` must be absolute. docs/operator/local-cluster.md describes `topology`.
+// `directory` must be absolute. docs/development/local-cluster.md describes `topology`.
 StatusOr<ClusterLayout> make_cluster_layout(const std::filesystem::path& directory, int slot,
                                             std::string_view topology);
 

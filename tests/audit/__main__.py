@@ -1,4 +1,4 @@
-"""Black-box audit of a callcap cluster. docs/design/testing.md describes the procedure."""
+"""Black-box audit of a callcap cluster. docs/development/testing.md describes the procedure."""
 
 import argparse
 import json

@@ -1,4 +1,4 @@
-"""Performs the procedures of docs/operator/deployment.md in order, on one cluster that captures calls."""
+"""Performs the procedures of docs/operator in order, on one hand-started cluster that captures calls."""
 
 import contextlib
 import json

@@ -48,7 +48,7 @@ def wait_for_takeover(cluster, name):
 
 
 def get_upgrade_order(node):
-    """The order of docs/operator/deployment.md: index nodes, then sniffers, then a node that only stores."""
+    """The order of docs/operator/upgrades.md: index nodes, then sniffers, then a node that only stores."""
     return "index" not in node.roles, "sniffer" not in node.roles
 
 

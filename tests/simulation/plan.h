@@ -9,7 +9,7 @@
 
 namespace callcap {
 
-// docs/design/simulation.md describes each kind.
+// docs/development/simulation.md describes each kind.
 enum class FaultKind : uint8_t {
   kKill,
   kRepeatedKill,
@@ -58,7 +58,7 @@ struct SnifferLimits {
   uint64_t disk_budget = 0;
 };
 
-// Everything that determines a run. docs/design/simulation.md describes the JSON form.
+// Everything that determines a run. docs/development/simulation.md describes the JSON form.
 struct Plan {
   uint64_t seed = 1;
   nlohmann::json scenario = nlohmann::json::object();  // For traffic::parse_scenario.

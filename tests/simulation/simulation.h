@@ -10,7 +10,7 @@ struct SequentialFaults {
   bool targets_sniffers = false;
 };
 
-// Returns the result that docs/design/simulation.md describes. Call it once per process.
+// Returns the result that docs/development/simulation.md describes. Call it once per process.
 nlohmann::ordered_json run_simulation(const Plan& plan, const SequentialFaults& sequential_faults);
 
 }  // namespace callcap

@@ -21,8 +21,8 @@ struct CheckOptions {
   Microseconds max_lateness = 0;
   // The allowed error of a corrected timestamp, in addition to half the scenario's clock spread.
   Microseconds clock_tolerance = 10 * kMillisecond;
-  // Injected outages. The gaps that they explain (docs/design/testing.md) are neither needless nor part of
-  // the gap share.
+  // Injected outages. The gaps that they explain (docs/development/testing.md) are neither needless nor part
+  // of the gap share.
   std::vector<NodeWindow> outages;
   // The times at which a node's addresses were on the machine that has its name and kStandbySuffix.
   std::vector<NodeWindow> standby_windows;

@@ -8,7 +8,7 @@
 
 namespace callcap::traffic {
 
-// docs/design/testing.md defines each kind.
+// docs/development/testing.md defines each kind.
 enum class Violation : uint8_t {
   kForeignPacket,
   kSilentLoss,

@@ -11,7 +11,7 @@
 namespace callcap::traffic {
 
 // A property of a call. A call with none is an answered PCMU call through one proxy and an rtpengine relay.
-// docs/design/testing.md describes each feature.
+// docs/development/testing.md describes each feature.
 enum class Feature : uint8_t {
   kSecondProxy,
   kNat,

@@ -17,7 +17,7 @@ struct ScriptedCall {
   FeatureSet features;
 };
 
-// Everything that determines the traffic. docs/design/testing.md describes the JSON form.
+// Everything that determines the traffic. docs/development/testing.md describes the JSON form.
 struct Scenario {
   uint64_t seed = 1;
   Microseconds start_unix_time = 1'800'000'000 * kSecond;  // Affects no packet's bytes.
