@@ -12,6 +12,7 @@
 #include "api/handlers.h"
 #include "api/new_call_lookup.h"
 #include "base/hash.h"
+#include "dump/dump_writer.h"
 #include "findings/findings.h"
 #include "manifest/manifest_json.h"
 #include "manifest/media_expiry.h"
@@ -187,8 +188,8 @@ ApiResult handle_call_request(const ApiRequest& request, CallHandler handler) {
     return report_not_yet_sealed(std::move(manifest), backend.node.clock.get_time());
   }
   // A provisional dump has another comment than the sealed dump of the same packets.
-  if (manifest.state() == pb::Manifest::NOT_YET_SEALED)
-    manifest.set_revision(fmt::format("{:016x}", hash_text("provisional " + manifest.revision())));
+  const std::string prefix = manifest.state() == pb::Manifest::NOT_YET_SEALED ? "provisional " : "";
+  manifest.set_revision(fmt::format("{:016x}", hash_text(prefix + manifest.revision(), kDumpFormatVersion)));
   // The record of a shed call holds its numbers, so it can be erased too.
   if (manifest.state() == pb::Manifest::NOT_CAPTURED && handler != delete_call) {
     RETURN_IF_ERROR(request.write_audit_entry("show", manifest.id()));

@@ -10,6 +10,10 @@
 
 namespace callcap {
 
+// A part of each revision that the API gives. Increment it in a release that writes other bytes for one
+// manifest and set of options.
+inline constexpr uint64_t kDumpFormatVersion = 1;
+
 struct DumpOptions {
   enum class Format { kPcapng, kPcap };
 

@@ -36,6 +36,12 @@ def hash_packets_by_call(cluster):
         return dict(zip(call_ids, pool.map(hash_packets, call_ids)))
 
 
+def fetch_masked_dump(cluster, call_id):
+    response = cluster.get_resource("index2", f"/v1/calls/{call_id}/pcapng?no_payload=true")
+    assert response.status == 200, response.body
+    return response.headers["Callcap-Revision"], response.body
+
+
 @pytest.mark.parametrize("release", RELEASES)
 def test_stored_calls_have_the_same_ids_and_packets(release):
     scenario = load_scenario("all_features") | {"seed": 63, "concurrent_calls": 100, "duration_seconds": 20}
@@ -47,5 +53,9 @@ def test_stored_calls_have_the_same_ids_and_packets(release):
         wait_until(lambda: {call["state"] for call in list_calls(cluster)} == {"sealed"}, "all are sealed")
         previous_hashes = hash_packets_by_call(cluster)
         assert len(previous_hashes) > 100
+        call_id = min(previous_hashes)
+        previous_revision, previous_dump = fetch_masked_dump(cluster, call_id)
         upgrade_all_nodes(cluster)
+        revision, dump = fetch_masked_dump(cluster, call_id)
+        assert (revision == previous_revision) == (dump == previous_dump)
         assert hash_packets_by_call(cluster) == previous_hashes

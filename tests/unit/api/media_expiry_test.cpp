@@ -1,5 +1,7 @@
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "base/hash.h"
 #include "dump/reduced_fragment.h"
 #include "unit/api/api_fixture.h"
 
@@ -61,7 +63,8 @@ class MediaExpiryTest : public ApiTest {
 TEST_F(MediaExpiryTest, ExpiredPayloadsGiveTheFramesOfNoPayload) {
   const std::vector<std::string> expected = fetch_frames("pcapng?no_payload=true");
   EXPECT_NE(fetch_frames(), expected);
-  EXPECT_EQ(request_json("/v1/calls/call1")["revision"], "r1");
+  EXPECT_EQ(request_json("/v1/calls/call1")["revision"],
+            fmt::format("{:016x}", hash_text("r1", kDumpFormatVersion)));
   clock.time += kMinute;
   EXPECT_EQ(fetch_frames(), expected);
   EXPECT_THAT(list_gap_reasons("node3"), testing::ElementsAre("payload_expired"));

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/hash.h"
 #include "protocol/derived_packet.h"
 #include "unit/dump/test_call.h"
 #include "unit/protocol/test_packets.h"
@@ -63,6 +64,23 @@ TEST_F(HepCopyTest, MessageThatIsCapturedInTheNextSliceIsNotDerived) {
   send_copy(7, kSliceDuration - 1, make_invite("UDP"));
   call_.send_packet(7, 8, kSliceDuration, make_invite("UDP"));
   EXPECT_THAT(list_derived_packets(), testing::IsEmpty());
+}
+
+// If the hash changes after a release, increment kDumpFormatVersion.
+TEST_F(HepCopyTest, BytesChangeOnlyWithTheFormatVersion) {
+  send_copy(7, 1000, make_invite("TLS"));
+  call_.send_packet(1, 2, 2000, make_invite("UDP"));
+  call_.send_relayed_audio(kSecond);
+  call_.add_gap("node2", kSecond / 2, kSecond);
+  uint64_t hash = 0;
+  for (const DumpOptions& options : std::vector<DumpOptions>{{},
+                                                             {.format = DumpOptions::Format::kPcap},
+                                                             {.deduplicate = true},
+                                                             {.signaling_only = true, .masks_keys = true},
+                                                             {.omits_payload = true},
+                                                             {.peer = IpPrefix{hop_.source.address, 128}}})
+    hash = hash_text(call_.write_dump(options), hash);
+  EXPECT_EQ(std::pair(kDumpFormatVersion, hash), std::pair(1UL, 2782151503745678210UL));
 }
 
 TEST(DerivedPacketTest, HostsOfDifferentFamiliesGiveIpv6) {
