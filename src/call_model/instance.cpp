@@ -127,6 +127,18 @@ class InstanceComparison {
              are_equal_numbers(instance.from_number, later_.from_number));
   }
 
+  // True if the sender of the later INVITE has forked `instance`, or can be another address of a server that
+  // has received it.
+  bool can_cause_invite(const Instance& instance) const {
+    if (later_.attempts.empty()) return true;
+    const Instance::Attempt& invite = later_.attempts.front();
+    const bool has_equal_numbers = compare_numbers(instance, later_) == Numbers::kEqual;
+    return std::ranges::any_of(instance.attempts, [&](const Instance::Attempt& attempt) {
+      return attempt.source == invite.source ||
+             (has_equal_numbers && attempt.destination != invite.destination);
+    });
+  }
+
   // The time of a record can follow its last message, so only the start shows that no loss has followed.
   bool fits_pending_attempt() const {
     const auto is_pending = [&](const Instance::Attempt& attempt) {
@@ -143,6 +155,7 @@ class InstanceComparison {
     return std::ranges::any_of(call_, [&](const Instance& instance) {
       const auto can_fork = [&](const Instance::Attempt& attempt) {
         return later_.loss_end <= attempt.start && !is_redial(instance, attempt) &&
+               can_cause_invite(instance) &&
                (answer_time_ == 0 ? attempt.end == 0 : later_.start <= answer_time_ + kForkWindow);
       };
       // No call ends and is dialed again as soon as a retry follows a challenge or the ACK of a failure.

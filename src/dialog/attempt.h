@@ -65,9 +65,10 @@ struct Dialog {
   // A B2BUA has ended one side with these tags, and the other has had no request since. Only its media stays
   // bound.
   bool is_dormant = false;
+  bool is_adopted = false;  // A previous instance has its attempts.
 
   void serialize(auto& archive) {
-    archive(tag_hash, is_terminated, is_bye_rejected, is_acknowledged, may_be_early, is_dormant);
+    archive(tag_hash, is_terminated, is_bye_rejected, is_acknowledged, may_be_early, is_dormant, is_adopted);
   }
 };
 

@@ -89,7 +89,7 @@ Timestamp DialogState::get_ack_deadline() const {
 
 void DialogState::adopt_dialog(uint64_t tag_hash) {
   if (std::ranges::count(dialogs_, tag_hash, &Dialog::tag_hash) == 0)
-    dialogs_.push_back({.tag_hash = tag_hash, .is_acknowledged = true});
+    dialogs_.push_back({.tag_hash = tag_hash, .is_acknowledged = true, .is_adopted = true});
 }
 
 void DialogState::adopt_attempts(const IpAddress& address) {

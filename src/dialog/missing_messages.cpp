@@ -79,11 +79,13 @@ std::optional<uint32_t> find_missing_key(const DialogState& state, const DialogE
   if (attempt && (message.method == kBye || message.sequence_number >= attempt->sequence_number))
     return make_response_key(event, DialogRole::kCaller, attempt->sequence_number);
   const DialogEvent::Hop& hop = event.hop;
-  const bool lacks_incoming_invite =
-      hop.destination.host == kLocalHost && hop.source.host != kLocalHost &&
-      std::ranges::count(state.get_attempts(), kLocalHost, &Attempt::destination_host) == 0;
-  if (message.method == kAck && lacks_incoming_invite && event.requester == DialogRole::kCaller)
-    return make_response_key(event, event.requester, message.sequence_number);
+  const bool lacks_invite =
+      std::ranges::none_of(state.get_dialogs(), &Dialog::is_adopted) &&
+      (hop.destination.host == kLocalHost) != (hop.source.host == kLocalHost) &&
+      std::ranges::count(
+          state.get_attempts(), kLocalHost,
+          hop.source.host == kLocalHost ? &Attempt::source_host : &Attempt::destination_host) == 0;
+  if (lacks_invite) return make_response_key(event, event.requester, message.sequence_number);
   if (message.method == kAck && lacks_reinvite_response(state, event))
     return make_response_key(event, event.requester, message.sequence_number);
   return std::nullopt;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "call_model/instance.h"
+#include "call_model/session.h"
 #include "manifest/legacy_reuse.h"
 #include "manifest/timeouts.h"
 #include "records/conversions.h"
@@ -12,6 +12,8 @@ namespace {
 
 // Timer F of RFC 3261.
 constexpr Duration kMaxRequestDelay = 32 * kSecond;
+// From an offer to the INVITE with its result.
+constexpr Duration kMaxOfferLead = kSecond;
 
 // Decides whether the first of `later_starts` belongs to another call than the shed one with `refusals`.
 // The end of a shed call is not published, but each node starts a call only once.
@@ -133,88 +135,36 @@ Timestamp find_scope_end(const CallLeg& leg, const LegStart& next) {
   return next_start - std::clamp<Duration>((next_start - last_activity) / 2, 0, kScopeMargin);
 }
 
-// True if `record` shows that a relay started another session with the LegId after `leg` was over. That
-// call's proxy may be unable to publish a LegRecord.
-bool is_reuse_on_relay(const CallLeg& leg, const pb::Record& record) {
-  if (record.expectation().call_id().empty() || leg.states.empty()) return false;
-  const uint32_t tag_hash = record.expectation().first_tag_hash();
-  if (tag_hash != 0 && leg.find_history().has_tag(tag_hash)) return false;
-  Timestamp last_end = 0;
-  bool is_answered = false;
-  for (const pb::Record* other : leg.states) {
-    if (other->leg_state().end() == 0) return false;
-    last_end = std::max(last_end, other->leg_state().end());
-    is_answered |= other->leg_state().answered_at() != 0;
-  }
-  const Timestamp loss_end = record.expectation().lacks_offer_since();
-  const bool lacks_offer = record.expectation().lacks_offer() || (loss_end != 0 && loss_end < last_end);
-  return record.time() > last_end + (is_answered && !lacks_offer ? kSecond : kTailDuration);
-}
+// Where a relay session divides the records of a leg.
+struct Boundary {
+  Reuse reuse = Reuse::kSameCall;
+  Timestamp time = 0;
+};
 
-// If the relay session in `record` is of a later call than the start of `leg`, returns the start of that
-// call. `sessions` are the earlier ones. With `precedes_missed_start`, the next use of the LegId has no
-// INVITE.
-std::optional<Timestamp> find_start_of_session_call(const CallLeg& leg, const pb::Record& record,
-                                                    RecordSpan sessions, bool precedes_missed_start) {
-  if (is_reuse_on_relay(leg, record)) return record.time();
-  const pb::ExpectationRecord& session = record.expectation();
-  const auto previous =
-      std::ranges::find_if(sessions.rbegin(), sessions.rend(), [&](const pb::Record* other) {
-        return other->node() == record.node() && leg.scope.contains(other->time());
-      });
-  if (!session.starts_session() || previous == sessions.rend()) return std::nullopt;
-  Timestamp start = record.time();
-  for (const pb::Record* state : leg.states) {
-    // The INVITE of the session's call precedes its offer.
-    const Timestamp time = state->leg_state().start();
-    if (session.is_first_session() && !state->leg_state().is_start_missed() &&
-        time > std::max((*previous)->time(), record.time() - kTailDuration))
-      start = std::min(start, time);
+// `sessions` precede that in `record`.
+Boundary find_session_boundary(const CallLeg& leg, const pb::Record& record, RecordSpan sessions,
+                               bool has_link) {
+  SessionStart session{record.time(), record.expectation().first_tag_hash()};
+  // The controller and the relay can both report a session.
+  for (const pb::Record* other : sessions) {
+    if (leg.scope.contains(other->time()) && other->time() < record.time() - kMaxFailoverDelay)
+      session.previous_start = other->time();
   }
-  if (has_message_after(leg, start) || start < (*previous)->time() + kForkWindow) return std::nullopt;
-  const DialogHistory history = leg.find_history(start);
-  // A B2BUA can open another session for a caller that stays, whereas a proxy's later offers have both tags.
-  bool is_proxy = false;
-  bool is_endpoint = false;
-  for (const pb::Record* state : leg.states) {
-    if (state->node() != session.expected_node() || state->leg_state().start() >= start) continue;
-    (state->leg_state().is_transit() ? is_proxy : is_endpoint) = true;
-  }
-  // A proxy that forks after early media keeps its session.
-  const bool may_be_next_attempt = is_endpoint || (is_proxy && session.replaces_open_session());
-  const bool is_new_call =
-      history.answer_time != 0
-          ? (is_proxy || precedes_missed_start) && start > history.answer_time + kForkWindow
-          : session.is_first_session() && (!may_be_next_attempt || precedes_missed_start);
-  return is_new_call ? std::optional(start) : std::nullopt;
-}
-
-// A relay session is a part of a call only if an instance of the call has seen its offer. If none has seen
-// that in `record` or the previous one in `sessions`, returns the start of the later of the two calls.
-std::optional<Timestamp> find_start_after_unseen_offer(const CallLeg& leg, const pb::Record& record,
-                                                       RecordSpan sessions) {
-  if (!record.expectation().is_instance()) return std::nullopt;
-  // A B2BUA can open another session for a caller that stays.
-  const auto precedes_offer = [&](const pb::Record* earlier) {
-    const pb::LegRecord& state = earlier->leg_state();
-    const bool is_open_endpoint = state.answered_at() != 0 && (state.end() == 0 || state.has_open_side()) &&
-                                  !state.is_transit() && !state.is_start_missed();
-    return read_instance(*earlier).last_time < record.time() - kForkWindow && !is_open_endpoint;
-  };
-  if (!leg.states.empty() && std::ranges::all_of(leg.states, precedes_offer)) return record.time();
-  const Timestamp start =
-      leg.states.empty() ? record.time() : std::min(record.time(), leg.states.front()->leg_state().start());
-  if (sessions.empty() || start < record.time() - kForkWindow) return std::nullopt;
-  const pb::Record& previous = *sessions.back();
-  const auto has_seen_offer = [&](const pb::Record* state) {
-    return state->node() == previous.expectation().expected_node() &&
-           state->leg_state().signaling_loss_end() < previous.time() &&
-           state->leg_state().start() <
-               previous.time() + (state->leg_state().is_start_missed() ? kForkWindow : kTailDuration);
-  };
-  const bool is_unseen = leg.scope.contains(previous.time()) && previous.time() < start - kSecond &&
-                         std::ranges::none_of(leg.states, has_seen_offer);
-  return is_unseen ? std::optional(start) : std::nullopt;
+  std::vector<Instance> instances;
+  for (const pb::Record* state : leg.states) instances.push_back(read_instance(*state));
+  session.has_other_leg = has_link && std::ranges::any_of(leg.states, [](const pb::Record* state) {
+                            return !state->leg_state().is_transit() && !state->leg_state().is_start_missed();
+                          });
+  const Reuse reuse = decide_reuse(instances, session);
+  if (reuse != Reuse::kSameCall || leg.states.empty()) return {reuse, record.time()};
+  // The call's SIP can also begin after its first session, which is then that of an earlier call.
+  const pb::LegRecord& first = leg.states.front()->leg_state();
+  const Timestamp start = first.start() - first.start_delay_milliseconds() * kMillisecond;
+  const bool has_invite = !first.is_start_missed();
+  const Timestamp unseen_time = has_invite && record.time() < start ? record.time() : session.previous_start;
+  const bool is_unseen = unseen_time != 0 && start > unseen_time + (has_invite ? kMaxOfferLead : kForkWindow);
+  return {is_unseen ? Reuse::kUndecided : Reuse::kSameCall,
+          has_invite ? start : std::min(start, record.time())};
 }
 
 // Ends the scope of `leg` before `start`, and returns the remainder with its states.
@@ -274,6 +224,13 @@ void split_legs(RecordSpan records, const ReversedStarts& reversed_starts, const
     Reuse reuse = state.is_instance() && !instances.empty()
                       ? decide_reuse(instances, list_first_instances(later_starts))
                       : decide_for_earlier_release(legs.back(), reversed_states, later_starts);
+    const auto has_ended = [&](const pb::Record* session) {
+      return session->leg_state().end() != 0 && session->leg_state().end() < start->time - kMaxFailoverDelay;
+    };
+    // The earlier states are those of relay sessions without SIP.
+    if (reuse == Reuse::kSameCall && state.is_instance() && instances.empty() &&
+        !legs.back().states.empty() && std::ranges::all_of(legs.back().states, has_ended))
+      reuse = Reuse::kUndecided;
     if (!state.is_start_missed() && is_reuse_after_refusal(refusals, later_starts)) reuse = Reuse::kOtherCall;
     const ChildEvidence children = reuse == Reuse::kUndecided && state.is_start_missed()
                                        ? inspect_children(legs.back(), child_spans, *start)
@@ -314,17 +271,25 @@ void split_legs(RecordSpan records, const ReversedStarts& reversed_starts, const
   };
   std::vector<const pb::Record*> sessions;
   std::set<Timestamp> session_boundaries;
+  const bool has_link = std::ranges::any_of(records, [](const pb::Record* record) {
+    return record->has_link() && record->link().relation() != pb::LinkRecord::RELATED;
+  });
   for (const pb::Record* record : records) {
     if (record->expectation().call_id().empty()) continue;
     const auto leg = find_leg(record);
-    const std::optional<Timestamp> other_start =
-        find_start_of_session_call(*leg, *record, sessions, precedes_missed_start(*leg));
-    if (const std::optional<Timestamp> start =
-            other_start ? other_start : find_start_after_unseen_offer(*leg, *record, sessions)) {
-      CallLeg next = take_later_call(*leg, *start);
-      if (record->expectation().starts_session()) session_boundaries.insert(next.scope.start);
+    const pb::ExpectationRecord& session = record->expectation();
+    Boundary boundary;
+    if (session.is_instance()) {
+      boundary = find_session_boundary(*leg, *record, sessions, has_link);
+    } else if (const auto start =
+                   find_start_of_session_call(*leg, *record, sessions, precedes_missed_start(*leg))) {
+      boundary = {Reuse::kOtherCall, *start};
+    }
+    if (boundary.reuse != Reuse::kSameCall) {
+      CallLeg next = take_later_call(*leg, boundary.time);
+      if (session.starts_session() || session.is_instance()) session_boundaries.insert(next.scope.start);
       if (leg->start >= next.scope.start) leg->start = std::max(leg->scope.start, records.front()->time());
-      if (!other_start) mark_undecided(*leg, next);
+      if (boundary.reuse == Reuse::kUndecided) mark_undecided(*leg, next);
       legs.insert(leg + 1, std::move(next));
     }
     sessions.push_back(record);
@@ -333,7 +298,10 @@ void split_legs(RecordSpan records, const ReversedStarts& reversed_starts, const
   for (size_t index = first_index; index + 1 < legs.size(); ++index) {
     CallLeg& next = legs[index + 1];
     if (!legs[index].states.empty() || !session_boundaries.contains(legs[index].scope.start) ||
-        !precedes_missed_start(legs[index]))
+        !precedes_missed_start(legs[index]) || std::ranges::any_of(sessions, [&](const pb::Record* session) {
+          return session->expectation().is_instance() && session->time() >= next.scope.start &&
+                 session->time() < next.start;
+        }))
       continue;
     next.scope.start = legs[index].scope.start;
     if (legs[index].undecided_start) next.undecided_start = legs[index].undecided_start;

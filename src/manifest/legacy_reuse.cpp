@@ -109,7 +109,60 @@ bool follows_missed_invite(const CallLeg& leg, const pb::Record& record) {
          is_other_call(leg.find_history(state.start()), state, record.node());
 }
 
+// True if `record` shows that a relay started another session with the LegId after `leg` was over. That
+// call's proxy may be unable to publish a LegRecord.
+bool is_reuse_on_relay(const CallLeg& leg, const pb::Record& record) {
+  if (record.expectation().call_id().empty() || leg.states.empty()) return false;
+  const uint32_t tag_hash = record.expectation().first_tag_hash();
+  if (tag_hash != 0 && leg.find_history().has_tag(tag_hash)) return false;
+  Timestamp last_end = 0;
+  bool is_answered = false;
+  for (const pb::Record* other : leg.states) {
+    if (other->leg_state().end() == 0) return false;
+    last_end = std::max(last_end, other->leg_state().end());
+    is_answered |= other->leg_state().answered_at() != 0;
+  }
+  const Timestamp loss_end = record.expectation().lacks_offer_since();
+  const bool lacks_offer = record.expectation().lacks_offer() || (loss_end != 0 && loss_end < last_end);
+  return record.time() > last_end + (is_answered && !lacks_offer ? kSecond : kTailDuration);
+}
+
 }  // namespace
+
+std::optional<Timestamp> find_start_of_session_call(const CallLeg& leg, const pb::Record& record,
+                                                    RecordSpan sessions, bool precedes_missed_start) {
+  if (is_reuse_on_relay(leg, record)) return record.time();
+  const pb::ExpectationRecord& session = record.expectation();
+  const auto previous =
+      std::ranges::find_if(sessions.rbegin(), sessions.rend(), [&](const pb::Record* other) {
+        return other->node() == record.node() && leg.scope.contains(other->time());
+      });
+  if (!session.starts_session() || previous == sessions.rend()) return std::nullopt;
+  Timestamp start = record.time();
+  for (const pb::Record* state : leg.states) {
+    // The INVITE of the session's call precedes its offer.
+    const Timestamp time = state->leg_state().start();
+    if (session.is_first_session() && !state->leg_state().is_start_missed() &&
+        time > std::max((*previous)->time(), record.time() - kTailDuration))
+      start = std::min(start, time);
+  }
+  if (has_message_after(leg, start) || start < (*previous)->time() + kForkWindow) return std::nullopt;
+  const DialogHistory history = leg.find_history(start);
+  // A B2BUA can open another session for a caller that stays, whereas a proxy's later offers have both tags.
+  bool is_proxy = false;
+  bool is_endpoint = false;
+  for (const pb::Record* state : leg.states) {
+    if (state->node() != session.expected_node() || state->leg_state().start() >= start) continue;
+    (state->leg_state().is_transit() ? is_proxy : is_endpoint) = true;
+  }
+  // A proxy that forks after early media keeps its session.
+  const bool may_be_next_attempt = is_endpoint || (is_proxy && session.replaces_open_session());
+  const bool is_new_call =
+      history.answer_time != 0
+          ? (is_proxy || precedes_missed_start) && start > history.answer_time + kForkWindow
+          : session.is_first_session() && (!may_be_next_attempt || precedes_missed_start);
+  return is_new_call ? std::optional(start) : std::nullopt;
+}
 
 Reuse decide_for_earlier_release(const CallLeg& leg, RecordSpan reversed_states,
                                  std::span<const LegStart> starts) {

@@ -36,8 +36,11 @@ dialog::DialogEvent make_dialog_event(const TrackerState& state, const Leg& leg,
 }  // namespace
 
 void update_end(TrackerState& state, Leg& leg) {
-  if (leg.update_end(state.now, leg.last_signaling_time, awaits_relay_delete(state, leg)))
-    state.mark_changed(leg);
+  const bool is_held_open = awaits_relay_delete(state, leg);
+  const Timestamp last_time = leg.last_send_time < leg.session_start && leg.encrypted_dialog.delete_time == 0
+                                  ? leg.last_send_time
+                                  : leg.last_signaling_time;
+  if (leg.update_end(state.now, last_time, is_held_open)) state.mark_changed(leg);
 }
 
 void update_dialogs(TrackerState& state, Leg& leg, const SipEvent& event) {

@@ -273,8 +273,10 @@ struct EncryptedDialog {
 struct LegControl {
   Timestamp relay_allocation_time = 0;  // Of the latest address from a control session. 0 after its deletion.
   Timestamp relay_sdp_time = 0;         // Of the latest relay command with SDP.
-  bool has_relay_session = false;   // From an offer or answer command until the deletion of its last fork.
-  bool is_relayed_locally = false;  // This node has received a relay command with SDP.
+  uint32_t relay_tag_hash = 0;          // Of the callee's tag in that command, or 0.
+  Timestamp session_start = 0;     // Of the latest session that may be of another call. No fragment spans it.
+  bool has_relay_session = false;  // From an offer or answer command until the deletion of its last fork.
+  bool is_relayed_locally = false;      // This node has received a relay command with SDP.
   bool has_outside_controller = false;  // No other node reports the leg of this control session.
   bool has_own_relay_party = false;     // This node has given another relay a local port that is in no SIP.
   std::vector<std::string> published_relay_flags;
@@ -284,7 +286,7 @@ struct LegControl {
   void serialize(auto& archive) {
     archive(relay_allocation_time, relay_sdp_time, has_relay_session, is_relayed_locally,
             has_outside_controller, published_relay_flags, relay_address_keys, has_own_relay_party,
-            encrypted_dialog);
+            encrypted_dialog, relay_tag_hash, session_start);
   }
 };
 
@@ -458,8 +460,7 @@ struct Leg : LegParties,
   uint32_t first_tag_hash = 0;     // As in LegRecord.
   Timestamp subscription_end = 0;  // See update_refer_subscription. 0 without a subscription.
   CopyEvidence copy_evidence;
-  bool is_started_by_offer = false;    // `start` is the time of a relay offer without a callee tag.
-  bool replaces_open_session = false;  // As in pb::ExpectationRecord.
+  bool is_started_by_offer = false;  // `start` is the time of a relay offer without a callee tag.
   // Maintained by leg_history.h.
   FirstMessage first_message;
   bool has_accepted_request = false;  // As in pb::LegRecord.
@@ -473,7 +474,8 @@ struct Leg : LegParties,
   // Its `call_start` also follows an earlier session that is not known to be of another call.
   LegIdentity get_packet_identity() const {
     LegIdentity identity = get_identity();
-    if (!previous_calls.empty()) identity.call_start = std::max(call_start, previous_calls.back().range.end);
+    identity.call_start =
+        std::max({call_start, session_start, previous_calls.empty() ? 0 : previous_calls.back().range.end});
     return identity;
   }
 
@@ -487,7 +489,7 @@ struct Leg : LegParties,
             is_originated, is_transit, is_start_missed, is_setup_divided, sip_addresses, previous_calls,
             first_tag_hash, has_accepted_request, subscription_end, is_off_route, route_node, route_hop,
             caller_node, copy_evidence, received_route_hash, has_missed_invite, first_message,
-            callee_tag_hashes, transaction_keys, is_started_by_offer, replaces_open_session);
+            callee_tag_hashes, transaction_keys, is_started_by_offer);
   }
 };
 

@@ -137,7 +137,7 @@ ReuseEvidence compare_message(const TrackerState& state, const Leg& leg, const S
       .to_number = get_sip_user(is_from_caller ? message.to : message.from).substr(0, kMaxNameSize),
       .has_invite = message.is_initial_invite(),
       .may_be_from_b2bua = message.second_via.empty() || is_encrypted_via(message.second_via) ||
-                           hop.is_hep_copy || leg.is_start_missed,
+                           hop.is_hep_copy || (leg.is_start_missed && leg.get_attempts().empty()),
       .start = state.now,
       .loss_end = get_loss_end(state, leg)};
   if (later.has_invite) {

@@ -130,11 +130,6 @@ void publish_expectations(TrackerState& state, Leg& leg) {
     fact.set_first_tag_hash(leg.first_tag_hash);
     fact.set_starts_session(expectation.start == leg.start && leg.is_started_by_offer);
     fact.set_is_instance(fact.starts_session());
-    const Timestamp last_command_time =
-        std::max({state.signaling_loss_end, state.options.state_start,
-                  leg.previous_calls.empty() ? 0 : leg.previous_calls.back().last_signaling_time});
-    fact.set_is_first_session(fact.starts_session() && last_command_time + kEndedLegTimeout < leg.start);
-    fact.set_replaces_open_session(fact.starts_session() && leg.replaces_open_session);
     fact.set_lacks_offer(leg.is_start_missed && state.signaling_loss_end + kEndedLegTimeout < leg.start);
     if (leg.is_start_missed && !fact.lacks_offer()) fact.set_lacks_offer_since(state.signaling_loss_end);
   }

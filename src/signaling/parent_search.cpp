@@ -308,7 +308,8 @@ class ParentSearch {
     if (rule >= kRelaySession && has_address_left(state_, leg)) return false;
     if (rule == kRelaySession) {
       return holds_relay_addresses(state_, leg) &&
-             (leg.has_pending_attempt() || state_.now < leg.relay_allocation_time + kRelayReplyWindow);
+             ((leg.has_pending_attempt() && !leg.is_transit) ||
+              state_.now < leg.relay_allocation_time + kRelayReplyWindow);
     }
     // A loss may hide the end of the leg, whose port is then reused, or another INVITE with the same value.
     const bool is_in_doubt =

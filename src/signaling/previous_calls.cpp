@@ -2,8 +2,13 @@
 
 #include <ranges>
 
+#include "signaling/call_identity.h"
 #include "signaling/dialogs.h"
+#include "signaling/inherited_dialogs.h"
 #include "signaling/late_reuse.h"
+#include "signaling/leg_history.h"
+#include "signaling/leg_lifetime.h"
+#include "signaling/leg_records.h"
 
 namespace callcap::signaling {
 namespace {
@@ -51,6 +56,26 @@ void add_previous_call(const TrackerState& state, Leg& leg) {
     calls.pop_back();
   }
   calls.push_back(std::move(call));
+}
+
+Leg& restart_leg(TrackerState& state, Leg& leg) {
+  const LegId id = leg.id;
+  const Timestamp loss_end = get_loss_end(state, leg);
+  add_previous_call(state, leg);
+  if (leg.has_sip && leg.get_end() == 0 && leg.admission != Admission::kShed)
+    leg.previous_calls.back().open_state = serialize_leg_state(state, leg);
+  LegBindings inherited = take_inherited_bindings(state, leg);
+  std::vector<PreviousCall> previous_calls = std::move(leg.previous_calls);
+  const std::vector<IndexEntry> aliases = leg.aliases;
+  remove_leg(state, leg, true);
+  Leg& next = state.create_leg(id);
+  next.previous_calls = std::move(previous_calls);
+  next.first_message.loss_end = loss_end;
+  static_cast<LegBindings&>(next) = std::move(inherited);
+  for (const IndexEntry& alias : std::span(aliases).last(std::min(aliases.size(), kMaxAliasCount / 2)))
+    state.legs.get_alias_index().add_key(next, alias.key);
+  if (exceeds_previous_call_limit(state, next)) decide_admission(state, next);
+  return next;
 }
 
 void backdate_start(Leg& leg, Timestamp send_time, bool is_confirmed) {

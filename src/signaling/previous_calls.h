@@ -8,6 +8,8 @@ namespace callcap::signaling {
 
 // Appends the present call of `leg` to Leg::previous_calls.
 void add_previous_call(const TrackerState& state, Leg& leg);
+// Replaces `leg` with an empty one that has the same id, and has it as its last previous call.
+Leg& restart_leg(TrackerState& state, Leg& leg);
 // Notes that the first message of `leg` has the HEP timestamp `send_time`. Unless a packet that was captured
 // on time confirms it, it can be from a slow clock, and so does not reach into the previous call.
 void backdate_start(Leg& leg, Timestamp send_time, bool is_confirmed);

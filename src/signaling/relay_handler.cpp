@@ -6,13 +6,13 @@
 #include "signaling/address_moves.h"
 #include "signaling/bindings.h"
 #include "signaling/call_identity.h"
-#include "signaling/call_reuse.h"
 #include "signaling/control_session.h"
 #include "signaling/encrypted_dialog.h"
 #include "signaling/leg_lifetime.h"
 #include "signaling/leg_records.h"
 #include "signaling/linking.h"
 #include "signaling/previous_calls.h"
+#include "signaling/session_instances.h"
 
 namespace callcap::signaling {
 namespace {
@@ -83,7 +83,6 @@ std::optional<MessageOwner> RelayHandler::handle_datagram(const ControlDatagram&
     report_ambiguous_reply(*transaction);
     return MessageOwner{};
   }
-  if (transaction->is_withheld) report_withheld_message(state_);
   if (transaction->is_rtpproxy) message = parse_rtpproxy_reply(datagram.body);
   if (!message) ++state_.statistics.malformed_packet_count;
   Leg* leg = state_.legs.find_leg(transaction->leg);
@@ -137,12 +136,8 @@ std::optional<MessageOwner> RelayHandler::handle_command(const ControlDatagram& 
     if (previous->keys.size() < kMaxPreviousCallKeyCount) previous->keys.push_back(key);
     return make_owner(leg, previous);
   }
-  if (is_of_unseen_call(state_, *leg, command)) {
-    transaction.leg = {};
-    transaction.is_withheld = true;
-    report_withheld_message(state_);
-    return MessageOwner{};
-  }
+  if (state_.find_dialog_leg(command.call_id, command.from_tag, command.to_tag))
+    leg = &select_call_of_command(state_, *leg, command, hop);
   if (const Leg* connected = find_connected_leg(command)) transaction.connected_leg = connected->id;
   apply_command(*leg, command, hop, transaction);
   return make_owner(leg);
@@ -248,9 +243,7 @@ const Leg* RelayHandler::find_connected_leg(const RelayMessage& command) const {
 Leg* RelayHandler::open_session_leg(const RelayMessage& command, const Hop& hop, bool is_rtpproxy) {
   if (command.call_id.empty()) return nullptr;
   const bool is_offer = command.operation == RelayOperation::kOffer;
-  if (Leg* leg = state_.find_dialog_leg(command.call_id, command.from_tag, command.to_tag)) {
-    return is_offer && command.to_tag.empty() ? &select_call_of_offer(state_, *leg) : leg;
-  }
+  if (Leg* leg = state_.find_dialog_leg(command.call_id, command.from_tag, command.to_tag)) return leg;
   const bool may_be_other_protocol = is_rtpproxy && command.operation == RelayOperation::kOther;
   // A node that takes over an address gets and sends commands for sessions that only its predecessor saw.
   const bool is_from_fabric =
@@ -313,6 +306,8 @@ void RelayHandler::apply_command(Leg& leg, const RelayMessage& command, const Ho
     if (leg.has_sip && leg.is_start_missed && alias.key != leg.id.call_id_hash)
       send_reversed_leg(state_, leg, hop, {leg.id.call_id_hash, alias.key});
   }
+  // Another node's bindings can have created the leg.
+  leg.is_start_missed |= leg.start == 0 && command.operation == RelayOperation::kDelete;
   add_control_command(state_, leg, hop, command.call_id);
   leg.is_started_by_offer |=
       leg.start == state_.now && command.operation == RelayOperation::kOffer && other_tag.empty();
@@ -326,7 +321,10 @@ void RelayHandler::apply_command(Leg& leg, const RelayMessage& command, const Ho
     if (std::optional<PendingOffer> offer = session.find_pending_offer())
       transaction.pending_offers = {*std::move(offer)};
   }
-  if (!command.media.empty()) leg.relay_sdp_time = state_.now;
+  if (!command.media.empty()) {
+    leg.relay_sdp_time = state_.now;
+    leg.relay_tag_hash = static_cast<uint32_t>(transaction.fork.tag_hash);
+  }
   if (command.operation == RelayOperation::kDelete) session.delete_sides(transaction.fork);
   if (hop.source.node == kThisNode) add_sent_relay_command(state_, leg, command.operation);
   Negotiation* side = update_side(leg, hop, transaction, transaction.sender, command.media);

@@ -35,7 +35,6 @@ class RelayHandler {
     bool is_rtpproxy = false;
     uint8_t media_index = 0;
     bool has_reply = false;
-    bool is_withheld = false;  // Its call is unknown.
     Timestamp time = 0;
     // Without a cookie, a reply before this time may be that of an earlier command on the connection.
     Timestamp ambiguity_end = 0;
@@ -44,7 +43,7 @@ class RelayHandler {
 
     void serialize(auto& archive) {
       archive(leg, connected_leg, command_hash, fork, operation, sender, is_rtpproxy, media_index, has_reply,
-              time, ambiguity_end, pending_offers, is_withheld);
+              time, ambiguity_end, pending_offers);
     }
   };
 

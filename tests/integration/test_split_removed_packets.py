@@ -21,10 +21,8 @@ SEED_COUNT = int(os.environ.get("CALLCAP_SEED_COUNT", 10))
 ETHERNET_HEADER_SIZE = 14
 FILTERS = {"messages": draw_message_filter, "packets": draw_packet_filter,
            "directions": draw_direction_filter, "intervals": draw_interval_filter}
-# Those with the default seeds, and one of each other kind. See journal/unreported-losses.md.
-OPEN_FAILURES = {("relay", "reused", "messages", 8), ("relay", "reused", "packets", 3),
-                 ("relay", "reused", "packets", 4), ("relay", "unique", "messages", 56),
-                 ("server", "reused", "intervals", 28)}
+# One of each kind. See journal/unreported-losses.md.
+OPEN_FAILURES = {("relay", "unique", "messages", 56), ("server", "reused", "intervals", 28)}
 
 
 def is_undecidable(manifest, has_own_flow):
@@ -62,6 +60,11 @@ REGRESSIONS = {("server", "reused", "messages", 41), ("server", "reused", "inter
                ("server", "reused", "intervals", 19), ("relay", "reused", "intervals", 35),
                ("relay", "reused", "intervals", 40), ("relay", "reused", "messages", 65),
                ("relay", "reused", "messages", 84), ("relay", "reused", "packets", 54)}
+REGRESSIONS |= {("relay", identifiers, removal, seed) for identifiers, removal, seeds in [
+    ("reused", "messages", [40, 66, 75, 96, 121, 140, 308]),
+    ("reused", "packets", [14, 56, 59, 84, 95, 97, 290, 296, 312]),
+    ("reused", "intervals", [84, 89, 167, 248]), ("reused", "directions", [268]),
+    ("unique", "packets", [107, 119, 203, 338, 347])] for seed in seeds}
 
 
 def list_cases():

@@ -566,6 +566,19 @@ TEST_F(NgStreamTest, RepliesToOverlappingCommandsWithoutCookiesAreWithheld) {
   }
 }
 
+// The index would take any other first command for the start of another call.
+TEST_F(ControlTest, DeleteAfterOnlyBindingsReportsThatItsOfferIsMissing) {
+  offer_call();
+  answer_call();
+  advance_time(kMinute);
+  send_datagram(kControlHop, format_ng("1", {"command", "delete", "call-id", incoming.call_id, "from-tag",
+                                             incoming.from_tag}));
+  EXPECT_EQ(
+      std::ranges::count_if(get_records("relay", pb::Record::kExpectation),
+                            [](const pb::Record& record) { return record.expectation().lacks_offer(); }),
+      1);
+}
+
 TEST_F(ControlTest, H248GivesAGapToTheCallsThatAreSetUpWithIt) {
   const Flow hop = make_flow("198.18.1.1:2944", "198.18.1.9:2944");
   const std::string text = "MEGACO/1 [198.18.1.1]:2944\nTransaction = 1 { Context = $ { Add = $ } }";
