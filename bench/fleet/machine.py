@@ -48,6 +48,7 @@ class Machine:
             f"--credentials={cluster_credentials}",
             f"--name={self.node['name']}",
             f"--address={self.address}",
+            "--roles=sniffer,store,index,api",
             f"--output-directory={self.directory}/credentials",
         )
 

@@ -50,7 +50,8 @@ class LoopbackCluster:
     def _issue_certificate(self, name: str) -> Path:
         directory = self._directory / f"{name}-credentials"
         options = (f"--name={name}", f"--address={ADDRESS}", f"--output-directory={directory}")
-        run_command(CALLCAP, "issue-certificate", f"--credentials={self._credentials}", *options)
+        roles = "--roles=sniffer,store,index,api"
+        run_command(CALLCAP, "issue-certificate", f"--credentials={self._credentials}", roles, *options)
         return directory
 
     def start_etcd(self) -> None:

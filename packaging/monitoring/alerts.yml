@@ -24,6 +24,10 @@ groups:
         expr: callcap_certificate_validity_seconds < 30 * 86400
         labels: {severity: warning, kind: certificate_expiring}
         annotations: {summary: "The certificate of {{ $labels.instance }} or its CA expires in {{ $value | humanizeDuration }}."}
+      - alert: CallcapCertificateWithoutRoles
+        expr: callcap_alert{kind="certificate_without_roles"} == 1
+        labels: {severity: warning, kind: certificate_without_roles}
+        annotations: {summary: "The certificate of {{ $labels.instance }} names no roles, so its key gives access to all calls."}
       - alert: CallcapIndexReplicaBehind
         expr: callcap_alert{kind="index_replica_stale"} == 1
         for: 15m

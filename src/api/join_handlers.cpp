@@ -67,7 +67,7 @@ Json make_node_settings(const ApiBackend& backend, const ClusterView& view, cons
 
 ApiResult issue_join_token(const ApiRequest& request) {
   ApiBackend& backend = request.backend;
-  // Any other token is a row of the catalog, which a node can write if it registers further roles.
+  // Any other token is a row of the catalog, which every index or API node can write.
   if (request.token.name() != kClusterAdminName)
     return absl::PermissionDeniedError("only the cluster's admin.token may create a join token");
   ASSIGN_OR_RETURN(const uint32_t seconds,
@@ -108,7 +108,7 @@ ApiResult join_node(ApiBackend& backend, const HttpRequest& http, const std::str
   RETURN_IF_ERROR(claim);
   RETURN_IF_ERROR(request.write_audit_entry("join", grant.name()));
 
-  CertificateSubject subject{grant.name()};
+  CertificateSubject subject{.name = grant.name(), .roles = get_granted_roles(grant)};
   for (const std::string& address : grant.addresses())
     subject.addresses.push_back(*parse_ip_address(address));
   if (subject.addresses.empty()) subject.addresses.push_back(*parse_ip_address(http.client_address));

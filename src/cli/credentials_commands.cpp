@@ -2,6 +2,7 @@
 
 #include "cli/command_line.h"
 #include "cli/commands.h"
+#include "cli/option_types.h"
 #include "cluster/credential_files.h"
 #include "cluster/credentials.h"
 
@@ -13,6 +14,7 @@ struct CertificateArguments {
   std::string name;
   std::vector<std::string> addresses;
   std::vector<std::string> host_names;
+  std::vector<std::string> roles = {"sniffer"};
   std::string output_directory;
   bool is_issuer = false;
 };
@@ -26,8 +28,10 @@ Status write_certificate(const CertificateArguments& arguments) {
                                         "' is not an IP address; use --host-name for a DNS name");
     addresses.push_back(*address);
   }
+  ASSIGN_OR_RETURN(const RoleMask roles, parse_roles(arguments.roles));
+  if (roles == 0) return absl::InvalidArgumentError("--roles is empty");
   RETURN_IF_ERROR(issue_certificate(arguments.credentials_directory, arguments.name, addresses,
-                                    arguments.host_names, arguments.output_directory));
+                                    arguments.host_names, arguments.output_directory, roles));
   if (!arguments.is_issuer) return absl::OkStatus();
   return copy_ca_key(arguments.credentials_directory, arguments.output_directory);
 }
@@ -61,6 +65,8 @@ void add_issue_certificate_command(CommandLine& command_line) {
   command.add_option("--host-name", arguments->host_names, "DNS name at which clients reach the node")
       ->type_name("HOST")
       ->delimiter(',');
+  add_list_option(command, "--roles", arguments->roles, "ROLE",
+                  "Any of sniffer, store, index and api, which permits --http-listen (default: sniffer)");
   command
       .add_option("--output-directory", arguments->output_directory,
                   "Directory for ca.pem, cert.pem and key.pem")

@@ -21,6 +21,7 @@ constexpr AlertKind kAlertKinds[] = {
     {"wall_clock_wrong", kWarning},
     {"expiry_delayed", kWarning},
     {"certificate_expiring", kWarning},
+    {"certificate_without_roles", kWarning},
     {"peer_refused", kWarning},
     {"disk_almost_full", kWarning},
     // Sniffer.

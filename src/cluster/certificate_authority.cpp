@@ -30,6 +30,7 @@ StatusOr<CertificateAuthority> CertificateAuthority::load_authority(const std::f
 
 StatusOr<std::string> CertificateAuthority::issue_certificate(const CertificateSubject& subject,
                                                               EVP_PKEY& key) const {
+  CALLCAP_CHECK(subject.roles != 0);
   std::string alternative_names = "DNS:" + subject.name;
   for (const IpAddress& address : subject.addresses) alternative_names += ",IP:" + format_ip_address(address);
   for (const std::string& host_name : subject.host_names) alternative_names += ",DNS:" + host_name;
@@ -39,7 +40,8 @@ StatusOr<std::string> CertificateAuthority::issue_certificate(const CertificateS
                                     {NID_key_usage, "critical,digitalSignature"},
                                     {NID_ext_key_usage, "serverAuth,clientAuth"},
                                     {NID_authority_key_identifier, "keyid"},
-                                    {NID_subject_alt_name, alternative_names}}};
+                                    {NID_subject_alt_name, alternative_names}},
+                                   list_role_names(subject.roles)};
   ASSIGN_OR_RETURN(const Certificate certificate,
                    create_certificate(content, key, certificate_.get(), *key_));
   return encode_certificate(*certificate);

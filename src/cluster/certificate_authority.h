@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/address.h"
+#include "base/roles.h"
 #include "cluster/certificates.h"
 
 namespace callcap {
@@ -11,6 +12,7 @@ struct CertificateSubject {
   std::string name;
   std::vector<IpAddress> addresses;
   std::vector<std::string> host_names;
+  RoleMask roles = kSnifferRole;  // Not 0.
 };
 
 // The first certificate of a directory's ca.pem, with its key. Methods block.

@@ -37,8 +37,12 @@ StatusOr<Certificate> create_certificate(const CertificateContent& content, EVP_
   if (!issuer) issuer = certificate;
   X509_set_version(certificate, X509_VERSION_3);
   X509_set_pubkey(certificate, &key);
-  X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "CN", MBSTRING_UTF8,
-                             as_bytes(content.name).data(), -1, -1, 0);
+  const auto add_name = [&](const char* field, const std::string& value) {
+    X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), field, MBSTRING_UTF8,
+                               as_bytes(value).data(), -1, -1, 0);
+  };
+  for (const std::string& unit : content.organizational_units) add_name("OU", unit);
+  add_name("CN", content.name);
   X509_set_issuer_name(certificate, X509_get_subject_name(issuer));
   X509V3_CTX context{};
   X509V3_set_ctx(&context, issuer, certificate, nullptr, nullptr, 0);

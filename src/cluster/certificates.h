@@ -19,6 +19,7 @@ struct CertificateContent {
   std::string name;
   int validity_days = 0;
   std::vector<std::pair<int, std::string>> extensions;  // By NID, in OpenSSL's configuration syntax.
+  std::vector<std::string> organizational_units;
 };
 
 Key generate_key();

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
+#include <openssl/hmac.h>
 #include <openssl/pem.h>
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
@@ -20,6 +21,8 @@ using Path = std::filesystem::path;
 
 constexpr int kCaValidityDays = 20 * 365;
 constexpr char kCaNamePrefix[] = "callcap CA ";
+
+constexpr char kDiskKeyLabel[] = "CALLCAP DISK KEY V1";
 
 struct ClusterSecrets {
   uint64_t hash_key;
@@ -44,13 +47,37 @@ StatusOr<std::string> read_secret(const Path& path) {
   return secret;
 }
 
-StatusOr<std::string> encode_secrets(const Path& directory) {
+DiskKey derive_disk_key(std::string_view secret, std::string_view name) {
+  const std::string message = fmt::format("{} {}", kDiskKeyLabel, name);
+  DiskKey key;
+  CALLCAP_CHECK(HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()), as_bytes(message).data(),
+                     message.size(), key.data(), nullptr));
+  return key;
+}
+
+template <typename Value>
+StatusOr<Value> decode_secret(std::string_view text, const char* label, std::string_view context) {
+  std::optional<Value> value;
+  RETURN_IF_ERROR(decode_pem(text, context, [&](BIO* input) {
+    uint8_t* data = nullptr;
+    long size = 0;
+    PEM_bytes_read_bio(&data, &size, nullptr, label, input, nullptr, nullptr);
+    if (size == sizeof(Value)) value = load_unaligned<Value>(data);
+    OPENSSL_free(data);
+    return value.has_value();
+  }));
+  return *value;
+}
+
+// The disk key depends only on the cluster and `name`, so a node with a new certificate can read its files.
+StatusOr<std::string> encode_secrets(const Path& directory, std::string_view name) {
   ASSIGN_OR_RETURN(const std::string cluster_key, read_secret(directory / "cluster.key"));
   ASSIGN_OR_RETURN(const std::string admin_token, read_secret(directory / "admin.token"));
   ClusterSecrets secrets{.hash_key = hash_text(cluster_key)};
   hash_token(admin_token).copy(secrets.admin_token_hash, sizeof(secrets.admin_token_hash));
   return encode_pem([&](BIO* output) {
     PEM_write_bio(output, kSecretsLabel, "", reinterpret_cast<uint8_t*>(&secrets), sizeof(secrets));
+    PEM_write_bio(output, kDiskKeyLabel, "", derive_disk_key(cluster_key, name).data(), sizeof(DiskKey));
   });
 }
 
@@ -95,44 +122,42 @@ Status create_cluster_credentials(const Path& directory) {
 
 Status issue_certificate(const Path& cluster_directory, const std::string& name,
                          const std::vector<IpAddress>& addresses, const std::vector<std::string>& host_names,
-                         const Path& output_directory) {
+                         const Path& output_directory, RoleMask roles) {
   RETURN_IF_ERROR(check_node_name(name));
   for (const std::string& host_name : host_names) {
     if (!is_valid_name(host_name, 253))
       return absl::InvalidArgumentError("'" + host_name + "' is not a host name");
   }
   ASSIGN_OR_RETURN(const auto authority, CertificateAuthority::load_authority(cluster_directory));
-  ASSIGN_OR_RETURN(const std::string secrets, encode_secrets(cluster_directory));
+  ASSIGN_OR_RETURN(const std::string secrets, encode_secrets(cluster_directory, name));
   const Key key = generate_key();
   ASSIGN_OR_RETURN(const std::string certificate,
-                   authority.issue_certificate({name, addresses, host_names}, *key));
+                   authority.issue_certificate({name, addresses, host_names, roles}, *key));
   return write_credential_files(output_directory, {authority.get_trusted_certificates(), certificate,
                                                    encode_private_key(*key), secrets});
 }
 
 StatusOr<NodeCredentials> load_node_credentials(const Path& directory) {
   const TlsFiles files{directory / "ca.pem", directory / "cert.pem", directory / "key.pem"};
-  std::optional<ClusterSecrets> secrets;
-  const auto read_secrets = [&](BIO* input) {
-    uint8_t* data = nullptr;
-    long size = 0;
-    PEM_bytes_read_bio(&data, &size, nullptr, kSecretsLabel, input, nullptr, nullptr);
-    if (size == sizeof(ClusterSecrets)) secrets = load_unaligned<ClusterSecrets>(data);
-    OPENSSL_free(data);
-    return secrets.has_value();
-  };
+  const std::string context = "cannot read " + files.key_file.string();
   const StatusOr<std::string> text = read_text_file(files.key_file);
-  const Status status =
-      text.ok() ? decode_pem(*text, "cannot read " + files.key_file.string(), read_secrets) : text.status();
-  RETURN_IF_ERROR(
-      add_context(status, "--credentials must be an output directory of `callcap issue-certificate`"));
+  const StatusOr<ClusterSecrets> secrets =
+      text.ok() ? decode_secret<ClusterSecrets>(*text, kSecretsLabel, context) : text.status();
+  RETURN_IF_ERROR(add_context(secrets.status(),
+                              "--credentials must be an output directory of `callcap issue-certificate`"));
+  ASSIGN_OR_RETURN(const Key key, read_private_key(files.key_file));
+  // `callcap join` and releases up to 0.4.0 write no disk key.
+  const DiskKey disk_key = decode_secret<DiskKey>(*text, kDiskKeyLabel, context)
+                               .value_or(derive_disk_key(encode_private_key(*key), ""));
   ASSIGN_OR_RETURN(const Timestamp expires_at, read_chain_expiry(files));
   ASSIGN_OR_RETURN(const std::vector<Certificate> chain, read_certificates(files.certificate_file));
   return NodeCredentials{files,
                          secrets->hash_key,
                          {secrets->admin_token_hash, sizeof(secrets->admin_token_hash)},
                          expires_at,
-                         get_common_name(*chain.front())};
+                         get_common_name(*chain.front()),
+                         find_certified_roles(*chain.front()),
+                         disk_key};
 }
 
 std::string generate_token() {

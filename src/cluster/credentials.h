@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <vector>
 
+#include "runtime/encrypted_disk.h"
 #include "runtime/tls_network.h"
 
 namespace callcap {
@@ -11,17 +12,20 @@ namespace callcap {
 Status create_cluster_credentials(const std::filesystem::path& directory);
 
 // Writes ca.pem, cert.pem and key.pem, valid for both ends of a TLS connection. After the private key,
-// key.pem has a second PEM block with the cluster's hash key and the hash of the admin token.
+// key.pem has a PEM block with the cluster's hash key and the hash of the admin token, and one with the
+// node's disk key.
 Status issue_certificate(const std::filesystem::path& cluster_directory, const std::string& name,
                          const std::vector<IpAddress>& addresses, const std::vector<std::string>& host_names,
-                         const std::filesystem::path& output_directory);
+                         const std::filesystem::path& output_directory, RoleMask roles = kAllRoles);
 
 struct NodeCredentials {
   TlsFiles files;
   uint64_t hash_key = 0;
-  std::string admin_token_hash;  // As returned by hash_token.
-  Timestamp expires_at = 0;      // The earlier expiry of the node's certificate and its CA's.
-  std::string name;              // In the certificate.
+  std::string admin_token_hash;   // As returned by hash_token.
+  Timestamp expires_at = 0;       // The earlier expiry of the node's certificate and its CA's.
+  std::string name;               // In the certificate.
+  std::optional<RoleMask> roles;  // As returned by find_certified_roles.
+  DiskKey disk_key{};
 };
 
 StatusOr<NodeCredentials> load_node_credentials(const std::filesystem::path& directory);

@@ -11,7 +11,6 @@ namespace callcap {
 namespace {
 
 constexpr char kTokenPrefix[] = "callcap-join-";
-constexpr std::string_view kRoles[] = {"sniffer", "store", "index", "api"};
 constexpr int kMaxAddressCount = 16;
 
 Status make_malformed_token_error() {
@@ -29,11 +28,13 @@ StatusOr<pb::JoinToken> parse_token(std::string_view text) {
 
 }  // namespace
 
+RoleMask get_granted_roles(const pb::JoinGrant& grant) {
+  return parse_roles(std::vector(grant.roles().begin(), grant.roles().end())).value_or(0);
+}
+
 Status validate_join_grant(const pb::JoinGrant& grant) {
   RETURN_IF_ERROR(check_node_name(grant.name()));
-  const auto is_role = [](const std::string& role) { return std::ranges::count(kRoles, role) > 0; };
-  if (!std::ranges::all_of(grant.roles(), is_role) ||
-      std::ranges::count(grant.roles(), "api") == grant.roles_size()) {
+  if ((get_granted_roles(grant) & ~kApiRole) == 0) {
     return absl::InvalidArgumentError(
         fmt::format("roles is \"{}\", expected any of sniffer, store and index, and optionally api",
                     fmt::join(grant.roles(), ",")));

@@ -10,6 +10,8 @@ namespace callcap {
 inline constexpr Duration kDefaultJoinTokenValidity = kHour;
 inline constexpr Duration kMaxJoinTokenValidity = kDay;
 
+// Returns 0 if a role is unknown.
+RoleMask get_granted_roles(const pb::JoinGrant& grant);
 // Checks the name, roles and addresses of `grant`.
 Status validate_join_grant(const pb::JoinGrant& grant);
 std::string create_join_token(const CertificateAuthority& authority, const pb::JoinGrant& grant);

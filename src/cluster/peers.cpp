@@ -46,6 +46,7 @@ Task<StatusOr<Message>> Peers::send_request(std::string node, std::string method
       co_return absl::DeadlineExceededError(node + ": not asked, because this node's time is not confirmed");
   }
   request.peer_name = node;
+  request.required_roles |= network_.get_destination_roles(method);
   const pb::NodeInfo* info = membership_.get_view()->find_node(node);
   if (!info) co_return absl::UnavailableError(node + ": node is not registered");
   const Timestamp start = loop_.get_monotonic_time();

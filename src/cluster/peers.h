@@ -18,12 +18,16 @@ class Peers {
         membership_(membership),
         bundler_(loop, network, membership, *this, min_bundling_node_count) {}
 
-  // Serializes `request` before it returns, so the task owns its arguments. `node` may be this node.
+  // Serializes `request` before it returns, so the task owns its arguments. `node` may be this node. Its
+  // certificate must have `required_roles`, besides those that `method` needs.
   template <typename Request, typename Response>
   Task<StatusOr<Response>> call_rpc(std::string node, RpcMethod<Request, Response> method,
-                                    const std::type_identity_t<Request>& request, Duration timeout) {
+                                    const std::type_identity_t<Request>& request, Duration timeout,
+                                    RoleMask required_roles = 0) {
+    Message message = internal::encode_request(method, request);
+    message.required_roles = required_roles;
     return internal::decode_response<Response>(
-        send_request(std::move(node), method.name, internal::encode_request(method, request), timeout));
+        send_request(std::move(node), method.name, std::move(message), timeout));
   }
 
   // As call_rpc, for background requests without attachments that may take 0.2 s longer. In a large cluster,

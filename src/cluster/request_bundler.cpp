@@ -31,7 +31,8 @@ void RequestBundler::start_serving() {
                              !decompress_frame(compressed.frame(), kMaxPendingSize + kMaxBodySize, content) ||
                              !bundle.ParseFromString(content))
       co_return absl::InvalidArgumentError("malformed bundle");
-    CO_ASSIGN_OR_RETURN(const auto responses, co_await serve_bundle(message.peer_name, std::move(bundle)));
+    CO_ASSIGN_OR_RETURN(const auto responses,
+                        co_await serve_bundle(message.peer_name, message.sender_roles, std::move(bundle)));
     co_return Message{responses.SerializeAsString()};
   });
 }
@@ -77,6 +78,8 @@ RequestBundler::Response RequestBundler::queue_request(Outbox& outbox, const std
   Bundle& bundle = outbox.bundles[node];
   const size_t size = request.body().size() + kRequestOverhead;
   bundle.size += size;
+  bundle.required_roles |=
+      &outbox == &hub_outbox_ ? kIndexRole : network_.get_destination_roles(request.method());
   pending_size_ += size;
   *bundle.requests.add_requests() = std::move(request);
   return bundle.responses.emplace_back(std::move(response));
@@ -94,8 +97,8 @@ Task<> RequestBundler::send_bundle(std::string node, Bundle bundle) {
   });
   pb::CompressedBundle compressed;
   compressed.set_frame(compress_frame(bundle.requests.SerializeAsString()));
-  StatusOr<pb::ResponseBundle> result =
-      co_await peers_.call_rpc(std::move(node), kDeliverBundle, compressed, kBundleTimeout);
+  StatusOr<pb::ResponseBundle> result = co_await peers_.call_rpc(std::move(node), kDeliverBundle, compressed,
+                                                                 kBundleTimeout, bundle.required_roles);
   loop_.cancel_timer(fallback_timer);
   pending_size_ -= bundle.size;
   for (int index = 0; index < std::ssize(bundle.responses); ++index) {
@@ -106,12 +109,13 @@ Task<> RequestBundler::send_bundle(std::string node, Bundle bundle) {
   }
 }
 
-Task<StatusOr<pb::ResponseBundle>> RequestBundler::serve_bundle(std::string sender,
+Task<StatusOr<pb::ResponseBundle>> RequestBundler::serve_bundle(std::string sender, RoleMask sender_roles,
                                                                 pb::RequestBundle bundle) {
   const Timestamp deadline = loop_.get_monotonic_time() + kPartialResponseDelay;
   std::vector<Response> responses;
   for (pb::RequestBundle::Request& request : *bundle.mutable_requests()) {
-    Message message{.body = std::move(*request.mutable_body()), .peer_name = sender};
+    Message message{
+        .body = std::move(*request.mutable_body()), .peer_name = sender, .sender_roles = sender_roles};
     if (request.destination().empty()) {
       loop_.spawn_task(serve_request(request.method(), std::move(message), responses.emplace_back(loop_)));
     } else if (!network_.authorize_request(request.method(), message).ok()) {

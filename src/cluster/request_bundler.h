@@ -39,6 +39,7 @@ class RequestBundler {
     pb::RequestBundle requests;
     std::vector<Response> responses;
     size_t size = 0;
+    RoleMask required_roles = 0;  // Of the next node.
   };
   // Bundles by their next node. All are sent `delay` after the first request.
   struct Outbox {
@@ -50,7 +51,8 @@ class RequestBundler {
   Response queue_request(Outbox& outbox, const std::string& node, pb::RequestBundle::Request request);
   Task<> flush_outbox(Outbox& outbox);
   Task<> send_bundle(std::string node, Bundle bundle);
-  Task<StatusOr<pb::ResponseBundle>> serve_bundle(std::string sender, pb::RequestBundle bundle);
+  Task<StatusOr<pb::ResponseBundle>> serve_bundle(std::string sender, RoleMask sender_roles,
+                                                  pb::RequestBundle bundle);
   Task<> serve_request(std::string method, Message request, Response response);
 
   EventLoop& loop_;

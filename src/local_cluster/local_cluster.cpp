@@ -114,8 +114,11 @@ Status wait_until_ready(const LocalProcess& process, const std::string& path,
 Status start_processes(const ClusterLayout& layout, std::span<const LocalProcess> processes,
                        const std::string& readiness_path) {
   for (const LocalProcess& process : processes) {
+    ASSIGN_OR_RETURN(RoleMask roles, parse_roles(process.roles));
+    if (process.has_api) roles |= kApiRole;
     RETURN_IF_ERROR(issue_certificate(layout.get_credentials_directory(), process.name,
-                                      {process.management_address}, {}, process.get_credentials_directory()));
+                                      {process.management_address}, {}, process.get_credentials_directory(),
+                                      roles == 0 ? kSnifferRole : roles));
     if (std::ranges::count(process.roles, "index") > 0)
       RETURN_IF_ERROR(copy_ca_key(layout.get_credentials_directory(), process.get_credentials_directory()));
     if (process.is_started_automatically) RETURN_IF_ERROR(start_process(process));

@@ -19,12 +19,6 @@
 namespace callcap {
 namespace {
 
-using RoleMask = unsigned;
-constexpr RoleMask kSniffer = 1;
-constexpr RoleMask kStore = 2;
-constexpr RoleMask kIndex = 4;
-constexpr RoleMask kApi = 8;
-
 // These neither carry nor depend on this node's cluster time.
 constexpr std::string_view kTimeIndependentMethods[] = {kProbeClock.name, kGetNodeStatus.name,
                                                         kGetLogTail.name, kReadMirror.name};
@@ -38,32 +32,40 @@ constexpr std::string_view kUnrestrictedMethods[] = {kProbeClock.name, kProbe.na
 
 // The sender needs one of the roles. Every member may call a method that is not listed.
 constexpr std::pair<std::string_view, RoleMask> kRequiredRoles[] = {
-    {kWriteMirror.name, kSniffer},
-    {kGetLogTail.name, kSniffer},
-    {kReadMirror.name, kSniffer},
-    {kDeliverPeerUpdates.name, kSniffer | kIndex | kStore},
-    {kGetCopyAction.name, kStore},
-    {kWriteFragments.name, kSniffer | kStore},
-    {kAppendPiece.name, kStore | kApi},
-    {kReadChunkRange.name, kStore | kApi},
-    {kReadPieces.name, kStore | kApi},
-    {kCheckChunks.name, kStore},
-    {kRebuildChunk.name, kStore},
-    {kReadRows.name, kStore | kIndex | kApi},
-    {kSearchCalls.name, kApi},
-    {kListDigests.name, kIndex},
-    {kExchangeState.name, kIndex},
-    {kKeepBlock.name, kIndex},
-    {kFindNodes.name, kSniffer},
-    {kStoreQuestions.name, kSniffer},
-    {kReadQuestions.name, kSniffer},
-    {kGetPlan.name, kSniffer | kIndex},
-    {kReadFragments.name, kStore},
-    {kFindPendingCall.name, kApi},
-    {kAppendDeletionLog.name, kIndex | kApi},
-    {kCheckSegments.name, kApi},
-    {kGetClusterMetrics.name, kApi},
+    {kWriteMirror.name, kSnifferRole},
+    {kGetLogTail.name, kSnifferRole},
+    {kReadMirror.name, kSnifferRole},
+    {kDeliverPeerUpdates.name, kSnifferRole | kIndexRole | kStoreRole},
+    {kGetCopyAction.name, kStoreRole},
+    {kWriteFragments.name, kSnifferRole | kStoreRole},
+    {kAppendPiece.name, kStoreRole | kApiRole},
+    {kReadChunkRange.name, kStoreRole | kApiRole},
+    {kReadPieces.name, kStoreRole | kApiRole},
+    {kCheckChunks.name, kStoreRole},
+    {kRebuildChunk.name, kStoreRole},
+    {kReadRows.name, kStoreRole | kIndexRole | kApiRole},
+    {kSearchCalls.name, kApiRole},
+    {kListDigests.name, kIndexRole},
+    {kExchangeState.name, kIndexRole},
+    {kKeepBlock.name, kIndexRole},
+    {kFindNodes.name, kSnifferRole},
+    {kStoreQuestions.name, kSnifferRole},
+    {kReadQuestions.name, kSnifferRole},
+    {kGetPlan.name, kSnifferRole | kIndexRole},
+    {kReadFragments.name, kStoreRole},
+    {kFindPendingCall.name, kApiRole},
+    {kAppendDeletionLog.name, kIndexRole | kApiRole},
+    {kCheckSegments.name, kApiRole},
+    {kGetClusterMetrics.name, kApiRole},
 };
+
+// These requests or their responses carry packets, block keys or numbers. Any node can write to etcd, so only
+// the destination's certificate shows that it has the role.
+constexpr std::string_view kIndexMethods[] = {kWriteRows.name, kReadRows.name, kSearchCalls.name,
+                                              kListDigests.name, kExchangeState.name};
+constexpr std::string_view kStoreMethods[] = {
+    kWriteMirror.name,    kGetLogTail.name, kReadMirror.name,  kWriteFragments.name, kAppendPiece.name,
+    kReadChunkRange.name, kReadPieces.name, kCheckChunks.name, kRebuildChunk.name,   kKeepBlock.name};
 
 bool holds_shard(const pb::ShardMap& map, const std::string& node) {
   return std::any_of(map.shards().begin(), map.shards().end(), [&](const pb::ShardReplicas& replicas) {
@@ -87,14 +89,9 @@ bool is_part_of_handover(std::string_view method, const Message& request, const 
           std::all_of(selection.keys().begin(), selection.keys().end(), is_segment_key));
 }
 
-RoleMask get_roles(const pb::NodeInfo& node) {
-  return (node.is_sniffer() ? kSniffer : 0) | (node.is_store() ? kStore : 0) |
-         (node.is_index() ? kIndex : 0) | (node.lacks_api() ? 0 : kApi);
-}
-
 // A store node publishes the logs that it mirrors, the placement of segments and lost keep markers.
 bool may_write_row(const RowView& row, std::string_view sender, RoleMask roles) {
-  const bool is_store = roles & kStore;
+  const bool is_store = roles & kStoreRole;
   if (get_table(row.key) == Table::kCatalog)
     return is_store &&
            (is_segment_key(row.key) || row.key.starts_with(make_catalog_key(kDeletedBlocksKeyPrefix)) ||
@@ -108,7 +105,7 @@ bool may_write_row(const RowView& row, std::string_view sender, RoleMask roles) 
 
 bool may_write_rows(const Message& request, RoleMask roles) {
   // A lookup or seal writes back any value that one replica lacks.
-  if (roles & (kIndex | kApi)) return true;
+  if (roles & (kIndexRole | kApiRole)) return true;
   const auto write = parse_message<pb::WriteRowsRequest>(request.body);
   std::vector<RowView> rows;
   for (const std::string& batch : write.batches()) append_batch_rows(rows, batch);
@@ -129,11 +126,11 @@ bool is_content_permitted(std::string_view method, const Message& request, RoleM
     return parse_message<pb::QuestionBatch>(request.body).sender() == sender;
   if (method == kGetLogTail.name) return parse_message<pb::LogTailRequest>(request.body).node() == sender;
   // An index node forwards the bundled requests that it has authorized.
-  if (method == kDeliverPeerUpdates.name && !(roles & kIndex)) {
+  if (method == kDeliverPeerUpdates.name && !(roles & kIndexRole)) {
     const auto delivery = parse_message<pb::PeerDeliveryRequest>(request.body);
-    if (delivery.sender() != kDirectoryName) return (roles & kSniffer) && delivery.sender() == sender;
+    if (delivery.sender() != kDirectoryName) return (roles & kSnifferRole) && delivery.sender() == sender;
     // A store node sends the open questions of a log that it has taken over.
-    return (roles & kStore) && std::ranges::all_of(delivery.updates(), [](const pb::PeerUpdate& update) {
+    return (roles & kStoreRole) && std::ranges::all_of(delivery.updates(), [](const pb::PeerUpdate& update) {
              return update.sender() == kDirectoryName;
            });
   }
@@ -146,13 +143,18 @@ Status check_permission(std::string_view method, const Message& request, const p
     return absl::PermissionDeniedError(
         fmt::format("{} from node {} is refused: {}", method, sender.name(), reason));
   };
+  const auto* entry =
+      std::ranges::find(kRequiredRoles, method, &std::pair<std::string_view, RoleMask>::first);
+  const auto is_sufficient = [&](RoleMask roles) {
+    return entry == std::end(kRequiredRoles) || (roles & entry->second);
+  };
+  if (!is_sufficient(request.sender_roles)) return refuse("its certificate lacks the role");
   if (sender.is_decommissioned())
     return is_part_of_handover(method, request, view.get_shard_map()) ? absl::OkStatus()
                                                                       : refuse("the node is decommissioned");
-  const RoleMask roles = get_roles(sender);
-  for (const auto& [name, required_roles] : kRequiredRoles) {
-    if (name == method && !(roles & required_roles)) return refuse("the node lacks the role");
-  }
+  const RoleMask roles = request.sender_roles & make_role_mask(sender.is_sniffer(), sender.is_store(),
+                                                               sender.is_index(), !sender.lacks_api());
+  if (!is_sufficient(roles)) return refuse("the node lacks the role");
   if (!is_content_permitted(method, request, roles))
     return refuse("the content belongs to another node or role");
   return absl::OkStatus();
@@ -179,6 +181,11 @@ Status AccessPolicy::authorize_request(std::string_view method, const Message& r
     last_refusal_ = status;
   }
   return status;
+}
+
+RoleMask AccessPolicy::get_destination_roles(std::string_view method) const {
+  if (std::ranges::count(kIndexMethods, method) > 0) return kIndexRole;
+  return std::ranges::count(kStoreMethods, method) > 0 ? kStoreRole : 0;
 }
 
 void AccessPolicy::report_status(pb::NodeStatus& status) const {

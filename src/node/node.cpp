@@ -43,6 +43,11 @@ constexpr Duration kNamespaceCheckInterval = 250 * kMillisecond;
 
 void request_restart() { kill(getpid(), kRestartSignal); }
 
+// The files of docs/formats/capture-log.md, which hold packets.
+std::vector<std::string> list_capture_path_prefixes() {
+  return {"capture-log/", "mirror-log/", "ring-spill", "tls-connections."};
+}
+
 pb::Retention get_configured_retention(const NodeOptions& options) {
   pb::Retention retention;
   retention.set_calls(options.retention);
@@ -93,6 +98,7 @@ class Node {
 
   Status open_resources() {
     ASSIGN_OR_RETURN(disk_, open_posix_disk(options_.data_directory));
+    encrypted_disk_ = make_encrypted_disk(*disk_, credentials_.disk_key, list_capture_path_prefixes());
     ASSIGN_OR_RETURN(is_directory_used_, check_identity(*disk_, options_, cluster_id_));
     store_directories_.emplace(options_, *disk_);
     ASSIGN_OR_RETURN(listener_,
@@ -200,7 +206,8 @@ class Node {
     co_await clock_->synchronize_time(options_.is_standalone ? 1 : 3);
     update_membership_time();
     context_.emplace(options_.name, options_.failure_domain, credentials_.hash_key, options_.is_standalone,
-                     options_.retention, loop_, network, *disk_, get_membership(), *peers_, *clock_);
+                     options_.retention, loop_, network, *encrypted_disk_, get_membership(), *peers_,
+                     *clock_);
     context_->object_store = object_store_.get();
     context_->object_store_after = options_.object_store_after;
     update_retention();
@@ -317,6 +324,11 @@ class Node {
     add_metric(status, "process_memory_bytes", "Resident memory of the process, without the capture rings.",
                get_resident_memory_size());
     certificate_renewer_->report_status(status);
+    if (!credentials_.roles && !options_.is_standalone) {
+      raise_alert(
+          status, "certificate_without_roles",
+          "the certificate names no roles, so its key gives access to all calls; replace it and the CA");
+    }
     if (!index_status_.ok()) {
       status.set_is_ready(false);
       raise_alert(status, "index_storage_failed", "cannot open the index: " + get_message(index_status_));
@@ -349,6 +361,7 @@ class Node {
   EpollLoop loop_;
   const Timestamp start_time_ = loop_.get_monotonic_time();
   std::unique_ptr<Disk> disk_;
+  std::unique_ptr<Disk> encrypted_disk_;
   std::optional<StoreDirectories> store_directories_;
   ListeningNetwork listener_;
   std::unique_ptr<HepListener> hep_listener_;

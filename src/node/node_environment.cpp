@@ -30,6 +30,17 @@ Status check_hep_address(const IpAddress& address, const KernelSourceOptions& ca
       format_ip_address(address)));
 }
 
+Status check_certified_roles(const NodeOptions& options, const NodeCredentials& credentials) {
+  const RoleMask roles = make_role_mask(options.is_sniffer, options.is_store, options.is_index,
+                                        options.http_endpoint.has_value());
+  const RoleMask certified_roles = credentials.roles.value_or(kAllRoles);
+  if ((roles & ~certified_roles) == 0) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format(
+      "--credentials has a certificate for the roles {0}, but --roles and --http-listen need {1}; run "
+      "`callcap issue-certificate --roles {1}`",
+      format_roles(certified_roles), format_roles(roles)));
+}
+
 }  // namespace
 
 Status check_node_environment(const NodeOptions& options) {
@@ -44,6 +55,7 @@ Status check_node_environment(const NodeOptions& options) {
                     "issue-certificate --name {}`",
                     credentials.name, options.name, options.name));
   }
+  if (!options.is_standalone) RETURN_IF_ERROR(check_certified_roles(options, credentials));
   if (!options.is_sniffer) return absl::OkStatus();
   RETURN_IF_ERROR(validate_kernel_source_options(options.capture));
   ASSIGN_OR_RETURN(const auto scope,

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/address.h"
+#include "base/roles.h"
 #include "base/status.h"
 #include "base/time.h"
 #include "runtime/task.h"
@@ -30,6 +31,8 @@ struct Message {
   // Of a request. The sender sets the name that the destination must prove, if any, and the handler gets the
   // name that the sender proved.
   std::string peer_name;
+  RoleMask required_roles = 0;        // Of a request. The destination's certificate must have all of them.
+  RoleMask sender_roles = kAllRoles;  // Of a request from another node: those in its certificate.
 };
 
 // Decides which requests a node sends and serves.
@@ -39,6 +42,8 @@ class RequestFilter {
 
   virtual bool may_send_request(std::string_view method) const = 0;
   virtual Status authorize_request(std::string_view method, const Message& request) = 0;
+  // Returns the Message::required_roles of `method`.
+  virtual RoleMask get_destination_roles(std::string_view method) const = 0;
 };
 
 // Request and response RPC between nodes, over mutual TLS. Used on the event loop only.
@@ -66,6 +71,9 @@ class Network {
   void set_filter(RequestFilter& filter) { filter_ = &filter; }
   bool may_send_request(std::string_view method) const {
     return !filter_ || filter_->may_send_request(method);
+  }
+  RoleMask get_destination_roles(std::string_view method) const {
+    return filter_ ? filter_->get_destination_roles(method) : 0;
   }
   // Part of dispatch_request.
   Status authorize_request(std::string_view method, const Message& request) {

@@ -75,6 +75,8 @@ void TlsConnection::restart_handshake_timer() {
 }
 
 Status TlsConnection::send_frame(RpcFrame frame) {
+  required_roles_ |= frame.message.required_roles;
+  if (!handshake_) RETURN_IF_ERROR(check_peer_roles(frame.message.required_roles));
   // A response has an ID of the peer, which can equal that of a request of this node.
   const uint64_t request_id = frame.method.empty() ? 0 : frame.request_id;
   ASSIGN_OR_RETURN(std::vector<SharedBytes> pieces, encode_rpc_frame(std::move(frame)));
@@ -174,6 +176,8 @@ Status TlsConnection::continue_handshake(ByteView record) {
   const std::string name = handshake_->get_peer_name();
   if (!peer_name_.empty() && name != peer_name_) return make_wrong_peer_error(name, peer_name_);
   peer_name_ = name;
+  peer_roles_ = handshake_->get_peer_roles();
+  RETURN_IF_ERROR(check_peer_roles(required_roles_));
   send_cipher_.emplace(handshake_->get_send_secret());
   receive_cipher_.emplace(handshake_->get_receive_secret());
   handshake_.reset();
@@ -181,6 +185,12 @@ Status TlsConnection::continue_handshake(ByteView record) {
   ++statistics_.handshake_count;
   loop_.cancel_timer(handshake_timer_);
   return absl::OkStatus();
+}
+
+Status TlsConnection::check_peer_roles(RoleMask required_roles) const {
+  const RoleMask missing_roles = required_roles & ~peer_roles_;
+  if (missing_roles == 0) return absl::OkStatus();
+  return absl::UnavailableError("its certificate lacks the role " + format_roles(missing_roles));
 }
 
 Status TlsConnection::process_record(MutableByteView record) {

@@ -27,7 +27,11 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   // The common name of the peer's certificate, once a frame has arrived.
   const std::string& get_peer_name() const { return peer_name_; }
 
-  // Queues `frame`. Frames queued in one iteration of the loop are sent together.
+  // The roles in that certificate.
+  RoleMask get_peer_roles() const { return peer_roles_; }
+
+  // Queues `frame`. Frames queued in one iteration of the loop are sent together. If the peer lacks one of
+  // the message's required roles, it fails, or the connection closes before its first frame.
   Status send_frame(RpcFrame frame);
   // Removes a queued request unless its transmission has begun.
   void cancel_frame(uint64_t request_id);
@@ -51,6 +55,7 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   Status receive_input();
   void update_low_watermark();
   Status continue_handshake(ByteView record);
+  Status check_peer_roles(RoleMask required_roles) const;
   Status process_record(MutableByteView record);
   Status commit_plaintext(size_t size);
   Status send_output();
@@ -61,6 +66,8 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   NetworkStatistics& statistics_;
   FileDescriptor socket_;
   std::string peer_name_;
+  RoleMask peer_roles_ = 0;
+  RoleMask required_roles_ = 0;  // Of the frames that were queued during the handshake.
   FrameHandler on_frame_;
   CloseHandler on_close_;
   std::optional<TlsHandshake> handshake_;

@@ -11,6 +11,18 @@ std::string get_common_name(const X509& certificate) {
   return {name.data(), static_cast<size_t>(std::max(size, 0))};
 }
 
+std::optional<RoleMask> find_certified_roles(const X509& certificate) {
+  const X509_NAME* subject = X509_get_subject_name(&certificate);
+  std::optional<RoleMask> roles;
+  for (int index = -1;
+       (index = X509_NAME_get_index_by_NID(subject, NID_organizationalUnitName, index)) >= 0;) {
+    const ASN1_STRING* unit = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
+    const std::string name(as_text(ByteView(ASN1_STRING_get0_data(unit), ASN1_STRING_length(unit))));
+    roles = roles.value_or(0) | parse_roles({&name, 1}).value_or(0);
+  }
+  return roles;
+}
+
 Status load_tls_identity(SSL_CTX& context, const std::filesystem::path& certificate_file,
                          const std::filesystem::path& key_file) {
   RETURN_IF_ERROR(check_openssl(SSL_CTX_use_certificate_chain_file(&context, certificate_file.c_str()) == 1,

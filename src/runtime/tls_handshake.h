@@ -15,6 +15,9 @@ enum class TlsSide { kClient, kServer };
 // Returns the subject's common name, which is empty if there is none.
 std::string get_common_name(const X509& certificate);
 
+// Returns the roles in the subject's organizational units. Certificates of releases up to 0.4.0 have none.
+std::optional<RoleMask> find_certified_roles(const X509& certificate);
+
 // Loads a PEM certificate chain and its private key into `context`.
 Status load_tls_identity(SSL_CTX& context, const std::filesystem::path& certificate_file,
                          const std::filesystem::path& key_file);
@@ -36,6 +39,9 @@ class TlsHandshake {
 
   // Require is_complete().
   std::string get_peer_name() const { return get_common_name(*SSL_get0_peer_certificate(ssl_.get())); }
+  RoleMask get_peer_roles() const {
+    return find_certified_roles(*SSL_get0_peer_certificate(ssl_.get())).value_or(kAllRoles);
+  }
   const TrafficSecret& get_send_secret() const { return send_secret_; }
   const TrafficSecret& get_receive_secret() const { return receive_secret_; }
 

@@ -191,6 +191,7 @@ class TlsNetwork : public Network {
       loop_.post_callback([this, connection_id] { close_if_redundant(connection_id); });
     } else {
       frame.message.peer_name = connection.stream->get_peer_name();
+      frame.message.sender_roles = connection.stream->get_peer_roles();
       loop_.spawn_task(serve_request(connection_id, std::move(frame)));
     }
   }

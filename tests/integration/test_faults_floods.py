@@ -134,7 +134,7 @@ def foreign_credentials(run):
     directory = get_credentials_directory(run.cluster, "foreign")
     options = ("--name", "foreign", "--address", urlsplit(run.cluster.nodes["foreign"].url).hostname)
     run_command(CALLCAP, "init", authority)
-    options += ("--credentials", authority, "--output-directory", directory)
+    options += ("--roles", "store", "--credentials", authority, "--output-directory", directory)
     run_command(CALLCAP, "issue-certificate", *options)
     shutil.copy(run.cluster.description["ca_file"], directory)
     return directory

@@ -42,9 +42,9 @@ class Machines:
     def get_data_directory(self, machine):
         return self.host.directory / machine / "data"
 
-    def issue_certificate(self, machine, name=None, credentials=None):
+    def issue_certificate(self, machine, name=None, credentials=None, roles="sniffer,store,index,api"):
         run_command(CALLCAP, "issue-certificate", "--credentials", credentials or self.credentials,
-                    "--name", name or machine, "--address", ADDRESSES[machine],
+                    "--name", name or machine, "--roles", roles, "--address", ADDRESSES[machine],
                     "--output-directory", self.host.directory / machine)
 
     def start_process(self, machine, *command):
@@ -292,3 +292,10 @@ def test_surviving_node_follows_a_new_index_and_reveals_the_loss_of_the_previous
         machines.wait_until_ready(machine)
     machines.start_ready_node("relay")
     wait_until(lambda: "may have lost calls" in look_up_call().stderr, "relay reports the loss")
+
+
+@pytest.mark.parametrize("roles", ["store", "index"])
+def test_sniffer_certificate_registers_no_other_role(machines, roles):
+    machines.issue_certificate("spare", roles="sniffer")
+    machines.start_node("spare", roles=roles)
+    assert f"issue-certificate --roles {roles},api" in machines.read_refusal("spare")

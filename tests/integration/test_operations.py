@@ -44,6 +44,8 @@ class Deployment:
         self.wait_until_healthy()
 
     def issue_certificate(self, name, *options):
+        if name not in ETCD_MEMBERS:
+            options += ("--roles", "sniffer,store,api" if name == "gateway" else "index,store,api")
         command = ISSUE_COMMAND.replace("/root/callcap-credentials", str(self.credentials))
         run_command("env", "-C", self.host.directory, f"PATH={BUILD_DIRECTORY}", f"NAME={name}",
                     f"IP={ADDRESSES[name]}", "/bin/sh", "-c", " ".join([command.strip(), *options]))

@@ -42,6 +42,7 @@ TEST_F(JoinTest, TokenGivesCredentialsForItsNameAndTheMachinesKey) {
   const NodeCredentials credentials = load_node_credentials(output).value();
   EXPECT_TRUE(verify_tls_files(credentials.files).ok());
   EXPECT_EQ(credentials.name, "relay7");
+  EXPECT_EQ(credentials.roles, kStoreRole | kApiRole);
   EXPECT_EQ(credentials.hash_key, load_node_credentials(directory + "/node")->hash_key);
   EXPECT_THAT(body.dump(), testing::Not(HasSubstr("PRIVATE KEY")));
   EXPECT_EQ(body["settings"]["roles"], Json({"store"}));

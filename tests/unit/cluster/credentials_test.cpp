@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/files.h"
+#include "cluster/credential_files.h"
 #include "support/temporary_directory.h"
 
 namespace callcap {
@@ -33,6 +34,21 @@ TEST_F(CredentialsTest, NodeGetsTheTokenHashButNoAuthorityKey) {
     names.push_back(entry.path().filename());
   EXPECT_THAT(names, testing::UnorderedElementsAre("ca.pem", "cert.pem", "key.pem"));
   EXPECT_EQ(std::filesystem::status(directory / "node/key.pem").permissions(), std::filesystem::perms{0600});
+}
+
+TEST_F(CredentialsTest, DiskKeyIsThatOfOneNodeAndOutlastsItsCertificate) {
+  const DiskKey key = issue_and_load("relay1")->disk_key;
+  EXPECT_NE(issue_and_load("relay2")->disk_key, key);
+  EXPECT_EQ(issue_and_load("relay1")->disk_key, key);
+}
+
+TEST_F(CredentialsTest, RenewalKeepsTheRoles) {
+  ASSERT_TRUE(
+      issue_certificate(directory / "cluster", "store1", {}, {}, directory / "node", kStoreRole).ok());
+  const auto authority = CertificateAuthority::load_authority(directory / "cluster");
+  const auto renewed = authority->renew_certificate(*read_text_file(directory / "node/cert.pem"), "store1");
+  ASSERT_TRUE(replace_certificate(directory / "node", *renewed).ok());
+  EXPECT_EQ(load_node_credentials(directory / "node")->roles, kStoreRole);
 }
 
 TEST_F(CredentialsTest, RotationKeepsTheHashKey) {

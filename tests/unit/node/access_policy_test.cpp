@@ -79,6 +79,20 @@ TEST_F(AccessPolicyTest, NodePublishesOnlyWhatItsNameAndRolesAllow) {
   EXPECT_TRUE(absl::IsPermissionDenied(send_request("gateway", kReadFragments)));
 }
 
+TEST_F(AccessPolicyTest, RegisteredRolesCountOnlyIfTheCertificateHasThem) {
+  start_cluster();
+  Network& network = get_node("index2").get_context().network;
+  const std::string token_write = make_write(make_row(make_catalog_key("token/1"), "")).SerializeAsString();
+  for (const char* method : {kReadRows.name, kSearchCalls.name, kWriteRows.name, kReadPieces.name,
+                             kReadChunkRange.name, kKeepBlock.name, kListDigests.name}) {
+    Message request{.body = token_write, .peer_name = "index1"};
+    EXPECT_TRUE(network.authorize_request(method, request).ok()) << method;
+    request.sender_roles = kSnifferRole;
+    EXPECT_TRUE(absl::IsPermissionDenied(network.authorize_request(method, request))) << method;
+    EXPECT_NE(network.get_destination_roles(method) & ~kSnifferRole, 0) << method;
+  }
+}
+
 TEST_F(AccessPolicyTest, SnifferNamesAnotherNodeOnlyInGapsEventsAndShedRecords) {
   start_cluster();
   for (const auto fact : {pb::Record::kGap, pb::Record::kEvent, pb::Record::kShed})

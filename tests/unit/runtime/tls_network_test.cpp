@@ -30,6 +30,9 @@ class TestProcess {
     network.register_handler("test.get_sender", [](Message request) -> Task<StatusOr<Message>> {
       co_return Message{request.peer_name};
     });
+    network.register_handler("test.get_roles", [](Message request) -> Task<StatusOr<Message>> {
+      co_return Message{format_roles(request.sender_roles)};
+    });
     network.register_handler("test.fail", [](Message request) -> Task<StatusOr<Message>> {
       co_return absl::NotFoundError(request.body);
     });
@@ -113,6 +116,26 @@ TEST_F(TlsNetworkTest, DeliversOnlyToTheNamedNodeAndNamesTheSender) {
   // The client's connection also carries requests in this direction.
   EXPECT_FALSE(server.send_request(client.get_endpoint(), "test.echo", {.peer_name = "index1"}).get().ok());
   EXPECT_EQ(client.request_count, 0);
+}
+
+TEST_F(TlsNetworkTest, DeliversOnlyToANodeWithTheRequiredRolesAndReportsThoseOfTheSender) {
+  ASSERT_TRUE(
+      issue_certificate(directory / "cluster", "node", {kLoopback}, {}, directory / "proxy", kSnifferRole)
+          .ok());
+  TestProcess sniffer(load_node_credentials(directory / "proxy")->files);
+  TestProcess store(files);
+  // The first request waits for the handshake, and the second finds an open connection.
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    EXPECT_EQ(store.send_request(sniffer.get_endpoint(), "test.echo", {.required_roles = kStoreRole})
+                  .get()
+                  .status(),
+              absl::UnavailableError("its certificate lacks the role store"));
+    EXPECT_EQ(sniffer.send_request(store.get_endpoint(), "test.get_roles", {.required_roles = kStoreRole})
+                  .get()
+                  ->body,
+              "sniffer");
+  }
+  EXPECT_EQ(sniffer.request_count, 0);
 }
 
 TEST_F(TlsNetworkTest, EchoesConcurrentMessagesOfAllSizes) {
