@@ -44,10 +44,10 @@ class Deployment:
         self.wait_until_healthy()
 
     def issue_certificate(self, name, *options):
-        if name not in ETCD_MEMBERS:
-            options += ("--roles", "sniffer,store,api" if name == "gateway" else "index,store,api")
+        roles = "sniffer,store,api" if name == "gateway" else "index,store,api"
         command = ISSUE_COMMAND.replace("/root/callcap-credentials", str(self.credentials))
         run_command("env", "-C", self.host.directory, f"PATH={BUILD_DIRECTORY}", f"NAME={name}",
+                    f"ROLES={'sniffer' if name in ETCD_MEMBERS else roles}",
                     f"IP={ADDRESSES[name]}", "/bin/sh", "-c", " ".join([command.strip(), *options]))
 
     def start_process(self, name, roles=("index,store",)):
