@@ -8,4 +8,8 @@
 
 **Test.** `RetentionHorizonTest`, in which the first of 20 calls was not found.
 
-**Open.** If sniffers publish calls to such nodes while every earlier store and index node is down and unregistered, the short retention is the cluster's, and is saved.
+**A second trigger.** If such nodes get calls and these expire, they do save the short horizon. They cannot know better, because a new cluster looks the same.
+
+**Its fix.** Each replica remembers the earliest first write of any index node that it has heard from. When that time moves back, a node with older calls has appeared, so the replica discards its saved horizon. It first records
+the calls that this horizon hid as lost rows, because they may be partly removed. It adopts no horizon from a peer with a later first write. A range of expired times in place of one horizon was rejected by reading: 15 files compare
+a call with that one value.

@@ -5,6 +5,7 @@
 #include "cluster/shared_settings.h"
 #include "index/row_losses.h"
 #include "index/rpc_methods.h"
+#include "index/saved_horizon.h"
 #include "index/search_table.h"
 #include "index/search_terms.h"
 #include "index/ticks.h"
@@ -97,15 +98,12 @@ Task<> Replica::open_replica() {
 
 // In a cluster, repair copies the lost batches again.
 Task<> Replica::record_journal_losses() {
-  pb::RowBatch batch;
+  std::vector<std::string> batches;
   for (const TimeRange& times : rows_.get_corrupt_journal_times().get_ranges()) {
     spdlog::error("the index journal of {} is corrupt", format_time(times.start));
-    for (size_t shard = 0; shard < kShardCount; ++shard)
-      *batch.add_rows() = make_loss_row(shard, RangeSet(get_shard_positions(shard)),
-                                        limit_to_past(times, context_.clock.get_time()));
+    batches.push_back(make_loss_batch(kAllShards, limit_to_past(times, context_.clock.get_time())));
   }
-  if (batch.rows().empty() || !context_.is_standalone) co_return;
-  const std::vector<std::string> batches = {batch.SerializeAsString()};
+  if (!context_.is_standalone) co_return;
   while (true) {
     const Status status = co_await write_batches(batches);
     if (status.ok()) co_return;
@@ -295,6 +293,20 @@ void Replica::advance_retention_horizon(Timestamp horizon) {
       std::max(get_retention_horizon(), horizon <= context_.clock.get_time() ? horizon : 0));
 }
 
+Task<> Replica::adopt_first_write_time(Timestamp time) {
+  if (precedes_first_write(progress_, time)) {
+    // These calls become visible again, but may have lost rows and blocks.
+    const TimeRange expired_times{progress_.first_write_time(), progress_.saved_retention_horizon()};
+    if (!expired_times.is_empty()) {
+      const std::vector<std::string> batches = {make_loss_batch(kAllShards, expired_times)};
+      const Status status = co_await write_batches(batches);
+      if (!status.ok() || !precedes_first_write(progress_, time)) co_return;
+    }
+    has_expired_calls_ = false;
+  }
+  merge_first_write_time(progress_, time);
+}
+
 pb::ReplicaState Replica::make_state(uint64_t request_epoch) {
   const std::shared_ptr<const ShardLayout> layout = get_layout();
   const Timestamp now = context_.loop.get_monotonic_time();
@@ -314,6 +326,7 @@ pb::ReplicaState Replica::make_state(uint64_t request_epoch) {
 pb::ReplicaState Replica::make_peer_state(uint64_t request_epoch) {
   pb::ReplicaState state = make_state(request_epoch);
   state.set_saved_retention_horizon(progress_.saved_retention_horizon());
+  state.set_first_write_time(progress_.first_write_time());
   state.set_unconfirmed_shards(assigned_shards_ & ~lossless_shards_);
   state.set_former_shards(progress_.stored_shards() & ~assigned_shards_ & ~incoming_shards_);
   state.mutable_recoveries()->Assign(recoveries_.begin(), recoveries_.end());
@@ -348,6 +361,8 @@ Task<> Replica::commit_batches() {
     std::vector<std::string> batches = std::exchange(queued_batches_, {});
     pb::RowBatch mark;
     mark.set_write_mark(get_next_write_mark());
+    if (progress_.first_write_time() == 0) progress_.set_first_write_time(context_.clock.get_time());
+    mark.set_first_write_time(progress_.first_write_time());
     mark.set_retention_horizon(progress_.saved_retention_horizon());
     if (mark.write_mark() != 0) batches.push_back(mark.SerializeAsString());
     const Future<Status> commit = std::exchange(next_commit_, Future<Status>(context_.loop));

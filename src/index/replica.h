@@ -52,6 +52,8 @@ class Replica {
   // effect while another node may have a longer retention, or if `horizon` is 0 and no call has expired on
   // this replica: nodes that start on an empty etcd do not know the retention of those with the older calls.
   void advance_retention_horizon(Timestamp horizon);
+  // Takes the first write time of another index node. See index/saved_horizon.h.
+  Task<> adopt_first_write_time(Timestamp time);
   // Returns the state with the fields that only other index nodes need.
   pb::ReplicaState make_peer_state(uint64_t request_epoch);
 

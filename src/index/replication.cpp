@@ -91,6 +91,7 @@ Task<> Replication::exchange_states(std::string name, Peer& peer) {
       peer.state = *std::move(state);
       peer.has_answered = true;
       peer.last_contact_time = context_.loop.get_monotonic_time();
+      co_await replica_.adopt_first_write_time(peer.state->first_write_time());
       adopt_retention_horizon();
     } else {
       // The peer can return with another disk.
@@ -105,7 +106,8 @@ Task<> Replication::exchange_states(std::string name, Peer& peer) {
 void Replication::adopt_retention_horizon() {
   std::vector<Timestamp> horizons;
   for (const auto& [name, peer] : peers_) {
-    if (peer.state) horizons.push_back(peer.state->saved_retention_horizon());
+    if (peer.state && peer.state->first_write_time() <= replica_.get_progress().first_write_time())
+      horizons.push_back(peer.state->saved_retention_horizon());
   }
   std::ranges::sort(horizons, std::greater());
   if (horizons.size() >= 2) replica_.advance_retention_horizon(horizons[1]);
@@ -320,12 +322,7 @@ Task<> Replication::record_previous_index_loss() {
   if (created_at == recorded_index_restart_time_ || created_at == 0 ||
       std::ranges::count(view->get_nodes(), created_at, &pb::NodeInfo::index_restart_time) == 0)
     co_return;
-  pb::RowBatch batch;
-  for (size_t shard = 0; shard < kShardCount; ++shard) {
-    if (replica_.get_assigned_shards() & get_shard_bit(shard))
-      *batch.add_rows() = make_loss_row(shard, RangeSet(get_shard_positions(shard)), {0, created_at});
-  }
-  const std::vector<std::string> batches = {batch.SerializeAsString()};
+  const std::vector<std::string> batches = {make_loss_batch(replica_.get_assigned_shards(), {0, created_at})};
   if ((co_await replica_.write_batches(batches)).ok()) recorded_index_restart_time_ = created_at;
 }
 

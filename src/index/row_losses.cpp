@@ -61,6 +61,15 @@ pb::Row make_loss_row(size_t shard, const RangeSet& positions, TimeRange times) 
   return make_entry_row(shard, std::move(entry));
 }
 
+std::string make_loss_batch(ShardMask shards, TimeRange times) {
+  pb::RowBatch batch;
+  for (size_t shard = 0; shard < kShardCount; ++shard) {
+    if (shards & get_shard_bit(shard))
+      *batch.add_rows() = make_loss_row(shard, RangeSet(get_shard_positions(shard)), times);
+  }
+  return batch.SerializeAsString();
+}
+
 pb::Row make_restoration_row(size_t shard, Timestamp backup_time, Timestamp now) {
   pb::RowLoss entry;
   *entry.mutable_restoration() = to_proto(TimeRange{backup_time, now});

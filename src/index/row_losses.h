@@ -20,6 +20,8 @@ RangeSet get_key_positions(const KeyRange& keys);
 std::string make_loss_key(size_t shard);
 // States that the legs of `shard` at `positions` may lack the records that were written during `times`.
 pb::Row make_loss_row(size_t shard, const RangeSet& positions, TimeRange times);
+// Returns a serialized RowBatch with such a row for all positions of each of `shards`.
+std::string make_loss_batch(ShardMask shards, TimeRange times);
 // States that `shard` has regained, at `now`, all that it had at `backup_time`.
 pb::Row make_restoration_row(size_t shard, Timestamp backup_time, Timestamp now);
 // States that a backup was restored from which the calls before `horizon` had expired.

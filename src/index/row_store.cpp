@@ -5,6 +5,7 @@
 
 #include "index/chunk.h"
 #include "index/row_losses.h"
+#include "index/saved_horizon.h"
 #include "index/search_terms.h"
 
 namespace callcap {
@@ -63,6 +64,8 @@ StatusOr<pb::RepairProgress> RowStore::replay_journal(Timestamp now) {
   if (!absl::SimpleAtoi(start.value_or(""), &first_required_id)) first_required_id = kMaxTimestamp;
   ASSIGN_OR_RETURN(pb::RepairProgress progress, read_progress(store_));
   progress.clear_replayed_write_mark();
+  if (progress.first_write_time() == 0 && progress.initialized_shards() != 0)
+    progress.set_first_write_time(kUnknownFirstWriteTime);
   const Journal::End known_end{progress.journal_file_id(), progress.journal_file_size()};
   ASSIGN_OR_RETURN(
       const Journal::Damage damage,
@@ -76,6 +79,8 @@ StatusOr<pb::RepairProgress> RowStore::replay_journal(Timestamp now) {
                               replayed_write_mark_ = follows_damage ? kLostWritesMark : mark.write_mark();
                               progress.set_replayed_write_mark(
                                   std::max(progress.replayed_write_mark(), mark.write_mark()));
+                              merge_first_write_time(progress, mark.first_write_time());
+                              if (mark.first_write_time() > progress.first_write_time()) return;
                               progress.set_saved_retention_horizon(
                                   std::max(progress.saved_retention_horizon(), mark.retention_horizon()));
                             }));

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "index/row.h"
 #include "index/rpc_methods.h"
 #include "records/conversions.h"
@@ -61,10 +59,25 @@ TEST_F(RetentionHorizonTest, NewCallsOnIndexNodesWithAShorterRetentionExpireNoCa
   expect_complete_calls("call", 20);
 }
 
-TEST_F(RetentionHorizonTest, KnownIssueReplicasThatReturnAfterTheShorterRetentionLoseTheirCalls) {
+TEST_F(RetentionHorizonTest, CallsThatExpiredOnNewIndexNodesExpireNoCallOfReturningReplicas) {
   run_with_shorter_retention(90 * kSecond);
-  const size_t call_count = find_calls("call0").value().size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call_count, 1u), "call_count");
+  expect_complete_calls("call", 20);
+
+  for (int number = 1; number <= 6; ++number) {
+    SimulatedNode& node = get_node("index" + std::to_string(number));
+    node.kill_process();
+    node.start_process();
+  }
+  cluster->run_for(kMinute);
+  expect_complete_calls("call", 20);
+}
+
+TEST_F(RetentionHorizonTest, CallsThatExpiredOnNewIndexNodesAreRecordedAsLost) {
+  run_with_shorter_retention(90 * kSecond);
+  for (const std::string name : {"index4", "index5", "index6"}) {
+    const auto alerts = get_status(name).alerts();
+    EXPECT_EQ(std::ranges::count(alerts, "index_rows_lost", &pb::Alert::kind), 1) << name;
+  }
 }
 
 }  // namespace
