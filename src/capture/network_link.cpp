@@ -7,6 +7,7 @@
 
 #include "base/observation.h"
 #include "capture/netlink_attributes.h"
+#include "capture/netlink_request.h"
 
 namespace callcap {
 namespace {
@@ -14,24 +15,47 @@ namespace {
 // <net/if_arp.h> lacks ARPHRD_IP6GRE, and conflicts with <linux/if_arp.h>.
 constexpr unsigned kIpv6GreHardwareType = 823;
 
-struct LinkDescription {
-  ifinfomsg header;
-  Bytes attributes;
+struct LinkMessage {
+  nlmsghdr header;
+  ifinfomsg link;
 };
 
-StatusOr<LinkDescription> describe_link(const FileDescriptor& netlink, const std::string& name) {
-  struct LinkMessage {
-    nlmsghdr header;
-    ifinfomsg link;
-  };
-  ASSIGN_OR_RETURN(const Link link, query_link(netlink, name));
-  const LinkMessage request{{sizeof(LinkMessage), RTM_GETLINK, NLM_F_REQUEST}, {.ifi_index = link.ifindex}};
-  Bytes buffer(16 << 10);
-  ssize_t size = send(netlink.get(), &request, sizeof(request), 0);
-  if (size > 0) size = TEMP_FAILURE_RETRY(recv(netlink.get(), buffer.data(), buffer.size(), 0));
-  const auto reply = load_unaligned<LinkMessage>(buffer.data());
-  if (reply.header.nlmsg_type != RTM_NEWLINK) return absl::UnavailableError("cannot query interface " + name);
-  return LinkDescription{reply.link, {buffer.begin() + sizeof(LinkMessage), buffer.begin() + size}};
+struct IntegerAttribute {
+  rtattr header;
+  int32_t value;
+};
+
+ByteView get_link_attributes(ByteView message) { return message.subspan(sizeof(LinkMessage)); }
+
+// Returns the RTM_NEWLINK message of `link` or, if `lists_ports` is true, those of its ports.
+StatusOr<std::vector<Bytes>> describe_links(const FileDescriptor& netlink, LinkId link, bool lists_ports) {
+  struct {
+    LinkMessage message{{sizeof(LinkMessage), RTM_GETLINK, NLM_F_REQUEST}};
+    std::array<IntegerAttribute, 2> attributes{};
+  } request;
+  nlmsghdr& header = request.message.header;
+  auto attribute = request.attributes.begin();
+  if (lists_ports) {
+    header.nlmsg_flags |= NLM_F_DUMP;
+    *attribute++ = {{sizeof(IntegerAttribute), IFLA_MASTER}, link.ifindex};
+  } else {
+    request.message.link.ifi_index = link.ifindex;
+  }
+  if (link.namespace_id) *attribute++ = {{sizeof(IntegerAttribute), IFLA_TARGET_NETNSID}, *link.namespace_id};
+  header.nlmsg_len += (attribute - request.attributes.begin()) * sizeof(IntegerAttribute);
+  return send_netlink_request(netlink, {reinterpret_cast<const uint8_t*>(&request), header.nlmsg_len});
+}
+
+// A VLAN, macvlan or tunnel names its parent. A veth or netkit interface names its peer in the same
+// attribute.
+std::optional<LinkId> find_parent(ByteView attributes, LinkId link) {
+  const std::string_view kind =
+      as_text(find_attribute(find_attribute(attributes, IFLA_LINKINFO), IFLA_INFO_KIND));
+  LinkId parent{static_cast<int>(find_integer_attribute(attributes, IFLA_LINK)), link.namespace_id};
+  if (parent.ifindex == 0 || kind.starts_with("veth") || kind.starts_with("netkit")) return std::nullopt;
+  if (!find_attribute(attributes, IFLA_LINK_NETNSID).empty())
+    parent.namespace_id = find_integer_attribute(attributes, IFLA_LINK_NETNSID);
+  return parent;
 }
 
 }  // namespace
@@ -80,10 +104,8 @@ StatusOr<FileDescriptor> subscribe_to_link_changes() {
 bool read_link_notifications(const FileDescriptor& subscription,
                              const std::function<void(const LinkNotification&)>& handler) {
   static_assert(offsetof(ifinfomsg, ifi_index) == offsetof(tcmsg, tcm_ifindex));
-  struct {
-    nlmsghdr header;
-    ifinfomsg link;
-    std::array<uint8_t, 1024> attributes;
+  struct : LinkMessage {
+    std::array<uint8_t, 4096> attributes;
   } message{};
   bool is_complete = true;
   while (true) {
@@ -103,25 +125,51 @@ bool read_link_notifications(const FileDescriptor& subscription,
 }
 
 StatusOr<ReceptionState> query_reception_state(const FileDescriptor& netlink, const std::string& name) {
-  ASSIGN_OR_RETURN(const LinkDescription link, describe_link(netlink, name));
-  const ByteView attributes = link.attributes;
-  if (!(link.header.ifi_flags & IFF_UP) || find_attribute(attributes, IFLA_CARRIER).front() == 0)
+  ASSIGN_OR_RETURN(const Link link, query_link(netlink, name));
+  ASSIGN_OR_RETURN(const std::vector<Bytes> messages,
+                   describe_links(netlink, {link.ifindex}, /*lists_ports=*/false));
+  const unsigned flags = load_unaligned<LinkMessage>(messages.front().data()).link.ifi_flags;
+  const ByteView attributes = get_link_attributes(messages.front());
+  if (!(flags & IFF_UP) || find_attribute(attributes, IFLA_CARRIER).front() == 0)
     return absl::UnavailableError(fmt::format("interface {} is down", name));
-  if (!(link.header.ifi_flags & IFF_PROMISC))
+  if (!(flags & IFF_PROMISC))
     return absl::UnavailableError(fmt::format("interface {} is not in promiscuous mode", name));
   // The size of the attribute depends on the kernel's version.
   rtnl_link_stats64 counters{};
   const ByteView value = find_attribute(attributes, IFLA_STATS64);
   std::memcpy(&counters, value.data(), std::min(value.size(), sizeof(counters)));
   return ReceptionState{
-      static_cast<uint64_t>(link.header.ifi_index), find_integer_attribute(attributes, IFLA_CARRIER_CHANGES),
+      static_cast<uint64_t>(link.ifindex), find_integer_attribute(attributes, IFLA_CARRIER_CHANGES),
       counters.rx_missed_errors + counters.rx_fifo_errors + counters.rx_errors + counters.rx_dropped};
 }
 
-StatusOr<bool> query_xdp_attachment(const FileDescriptor& netlink, const std::string& name) {
-  ASSIGN_OR_RETURN(const LinkDescription link, describe_link(netlink, name));
-  const ByteView mode = find_attribute(find_attribute(link.attributes, IFLA_XDP), IFLA_XDP_ATTACHED);
+bool has_xdp_program(ByteView message) {
+  if (load_unaligned<nlmsghdr>(message.data()).nlmsg_type != RTM_NEWLINK) return false;
+  const ByteView mode =
+      find_attribute(find_attribute(get_link_attributes(message), IFLA_XDP), IFLA_XDP_ATTACHED);
   return !mode.empty() && mode.front() != XDP_ATTACHED_NONE;
+}
+
+std::map<LinkId, bool> query_xdp_attachments(const FileDescriptor& netlink, const std::string& name) {
+  std::map<LinkId, bool> attachments;
+  std::vector<LinkId> pending;
+  if (const StatusOr<Link> link = query_link(netlink, name); link.ok()) pending.push_back({link->ifindex});
+  while (!pending.empty()) {
+    const LinkId link = pending.back();
+    pending.pop_back();
+    if (attachments.contains(link)) continue;
+    const StatusOr<std::vector<Bytes>> messages = describe_links(netlink, link, /*lists_ports=*/false);
+    if (!messages.ok()) continue;
+    attachments[link] = has_xdp_program(messages->front());
+    const ByteView attributes = get_link_attributes(messages->front());
+    if (const std::optional<LinkId> parent = find_parent(attributes, link)) pending.push_back(*parent);
+    // A physical interface has no ports.
+    if (find_attribute(attributes, IFLA_LINKINFO).empty()) continue;
+    for (const Bytes& port :
+         describe_links(netlink, link, /*lists_ports=*/true).value_or(std::vector<Bytes>()))
+      pending.push_back({load_unaligned<LinkMessage>(port.data()).link.ifi_index, link.namespace_id});
+  }
+  return attachments;
 }
 
 Status enable_promiscuous_mode(const FileDescriptor& socket, const std::string& name) {

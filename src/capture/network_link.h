@@ -1,6 +1,8 @@
 #pragma once
 
 #include <functional>
+#include <map>
+#include <optional>
 #include <string>
 
 #include "base/bytes.h"
@@ -46,8 +48,19 @@ struct ReceptionState {
 // Fails unless the interface has a carrier and is in promiscuous mode. `netlink` is an rtnetlink socket.
 StatusOr<ReceptionState> query_reception_state(const FileDescriptor& netlink, const std::string& name);
 
-// Returns true if the interface has an XDP program. `netlink` is an rtnetlink socket.
-StatusOr<bool> query_xdp_attachment(const FileDescriptor& netlink, const std::string& name);
+struct LinkId {
+  int ifindex = 0;
+  std::optional<int> namespace_id;  // Set for an interface in another namespace than the socket's.
+
+  auto operator<=>(const LinkId&) const = default;
+};
+
+// True if the rtnetlink `message` describes an interface with an XDP program.
+bool has_xdp_program(ByteView message);
+
+// Returns whether each interface through which `name` receives has an XDP program: that interface, its parent
+// if it is a VLAN or macvlan, its ports if it is a bond or bridge, and so on. Omits those that do not exist.
+std::map<LinkId, bool> query_xdp_attachments(const FileDescriptor& netlink, const std::string& name);
 
 // The mode stays enabled after the process exits.
 Status enable_promiscuous_mode(const FileDescriptor& socket, const std::string& name);

@@ -8,6 +8,7 @@
 
 #include "capture/hook_object.h"
 #include "capture/netlink_attributes.h"
+#include "capture/netlink_request.h"
 
 namespace callcap {
 namespace {
@@ -63,28 +64,22 @@ std::optional<CompetingFilter> parse_competing_filter(ByteView message) {
 
 // The kernel dumps the filters in the order in which they run.
 StatusOr<std::vector<uint32_t>> list_preceding_programs(const TcFilter& filter) {
-  constexpr size_t kMaxDatagramSize = 32 << 10;
   const FileDescriptor netlink(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE));
   if (!netlink.is_valid()) return make_system_error(errno, "cannot list the tc filters");
   const FilterMessage request{
       {sizeof(FilterMessage), RTM_GETTFILTER, NLM_F_REQUEST | NLM_F_DUMP},
       {.tcm_ifindex = filter.ifindex, .tcm_parent = filter.is_egress ? kEgressParent : kIngressParent}};
+  ASSIGN_OR_RETURN(
+      const std::vector<Bytes> messages,
+      send_netlink_request(netlink, {reinterpret_cast<const uint8_t*>(&request), sizeof(request)}));
   std::vector<uint32_t> program_ids;
-  Bytes buffer(kMaxDatagramSize);
-  ssize_t size = send(netlink.get(), &request, sizeof(request), 0);
-  while (size > 0 && (size = TEMP_FAILURE_RETRY(recv(netlink.get(), buffer.data(), buffer.size(), 0))) > 0) {
-    for (ByteView messages = ByteView(buffer).first(size); !messages.empty();) {
-      const auto header = load_unaligned<nlmsghdr>(messages.data());
-      if (header.nlmsg_type != RTM_NEWTFILTER) return absl::NotFoundError("the tc filter does not exist");
-      if (const std::optional<CompetingFilter> other =
-              parse_competing_filter(messages.first(header.nlmsg_len))) {
-        if (other->handle == make_options(filter).handle) return program_ids;
-        program_ids.push_back(other->program_id);
-      }
-      messages = messages.subspan(NLMSG_ALIGN(header.nlmsg_len));
-    }
+  for (const Bytes& message : messages) {
+    const std::optional<CompetingFilter> other = parse_competing_filter(message);
+    if (!other) continue;
+    if (other->handle == make_options(filter).handle) return program_ids;
+    program_ids.push_back(other->program_id);
   }
-  return make_system_error(errno, "cannot list the tc filters");
+  return absl::NotFoundError("the tc filter does not exist");
 }
 
 StatusOr<uint32_t> get_attached_program_id(const TcFilter& filter) {

@@ -4,6 +4,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
+#include <set>
+
 #include "capture/network_link.h"
 
 namespace callcap {
@@ -11,19 +13,27 @@ namespace callcap {
 XdpMonitor::XdpMonitor(const KernelSourceOptions& options, Timestamp now)
     : interface_names_(options.allows_xdp ? std::vector<std::string>() : options.interface_names),
       netlink_(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE)),
+      notifications_(subscribe_to_link_changes().value_or(FileDescriptor())),
       has_program_(check_interfaces()),
       checked_time_(now),
       check_start_time_(now) {}
 
 bool XdpMonitor::check_interfaces() {
+  // A program that netlink attached may be gone again. One that a BPF link attaches gives no notification.
+  std::set<LinkId> notified_links;
+  read_link_notifications(notifications_, [&](const LinkNotification& notification) {
+    if (has_xdp_program(notification.message)) notified_links.insert({notification.ifindex});
+  });
   // The packet source reports a missing interface.
-  const auto found = std::ranges::find_if(interface_names_, [this](const std::string& name) {
-    return query_xdp_attachment(netlink_, name).value_or(false);
+  const auto found = std::ranges::find_if(interface_names_, [&](const std::string& name) {
+    return std::ranges::any_of(query_xdp_attachments(netlink_, name), [&](const auto& attachment) {
+      return attachment.second || notified_links.contains(attachment.first);
+    });
   });
   const std::string name = found == interface_names_.end() ? "" : *found;
   if (std::exchange(reported_interface_, name) != name && !name.empty()) {
     spdlog::error(
-        "calls have gaps while interface {} has an XDP program; set --allow-xdp if that program "
+        "calls have gaps while interface {} receives through an XDP program; set --allow-xdp if that program "
         "passes all packets of calls to the kernel",
         name);
   }

@@ -9,7 +9,8 @@
 namespace callcap {
 
 // An XDP program runs before the hook and before packet sockets, and can consume any frame. This class
-// reports the time in which an interface has one as a loss, unless KernelSourceOptions::allows_xdp is set.
+// reports the time in which an interface or one below it has one as a loss, unless
+// KernelSourceOptions::allows_xdp is set.
 class XdpMonitor {
  public:
   static constexpr Duration kCheckInterval = 500 * kMillisecond;
@@ -22,11 +23,12 @@ class XdpMonitor {
   void report_loss(Timestamp watermark, Timestamp now, PollResult& result);
 
  private:
-  // Returns true if an interface has a program.
+  // Returns true if an interface has a program, or has had one since the previous check.
   bool check_interfaces();
 
   const std::vector<std::string> interface_names_;
   const FileDescriptor netlink_;
+  const FileDescriptor notifications_;
   std::string reported_interface_;  // Only `check_thread_` uses it while `check_` is valid.
   bool has_program_;
   Timestamp checked_time_;      // The start of the check that gave `has_program_`.

@@ -1,5 +1,6 @@
 #include <bpf/bpf.h>
 #include <bpf/libbpf.h>
+#include <gtest/gtest-spi.h>
 #include <linux/if_link.h>
 
 #include "capture/hook_point.h"
@@ -10,6 +11,7 @@ namespace {
 
 using Scope = CaptureLoss::Scope;
 using testing::IsEmpty;
+using testing::Not;
 
 class OtherProgramsTest : public KernelSourceFixture {
  protected:
@@ -60,6 +62,60 @@ TEST_F(OtherProgramsTest, XdpProgramIsALossUntilItIsRemovedOrAllowed) {
     }
     set_xdp_program(-1);
   }
+}
+
+TEST_F(OtherProgramsTest, XdpProgramThatComesAndGoesBetweenTwoChecksIsALoss) {
+  const FileDescriptor program = load_program(BPF_PROG_TYPE_XDP, XDP_DROP);
+  for (const bool uses_sockets : {false, true}) {
+    if (uses_sockets) use_packet_sockets();
+    reopen_source();
+    set_xdp_program(program.get());
+    const Timestamp while_hidden = get_separating_time();
+    set_xdp_program(-1);
+    EXPECT_TRUE(wait_for_loss(while_hidden)) << uses_sockets;
+    EXPECT_TRUE(poll_until([](const PolledPackets& polled) { return polled.losses.empty(); }));
+  }
+}
+
+TEST_F(OtherProgramsTest, XdpProgramBelowACapturedInterfaceIsALoss) {
+  const FileDescriptor program = load_program(BPF_PROG_TYPE_XDP, XDP_DROP);
+  run_command(
+      "ip link add bridge1 up type bridge && ip link set receiver master bridge1 && "
+      "ip link add link bridge1 name child up type macvlan");
+  set_xdp_program(program.get());
+  for (const auto& [name, is_hidden] : {std::pair{"bridge1", true}, {"child", true}, {"sender", false}}) {
+    options.interface_names = {name};
+    reopen_source();
+    poll_source();
+    EXPECT_EQ(poll_source().losses.empty(), !is_hidden) << name;
+  }
+}
+
+TEST_F(OtherProgramsTest, XdpProgramOnAParentInAnotherNamespaceIsALoss) {
+  const FileDescriptor program = load_program(BPF_PROG_TYPE_XDP, XDP_DROP);
+  set_xdp_program(program.get());
+  run_command(
+      "mount -t tmpfs tmpfs /run && ip netns add container && "
+      "ip link add link receiver name child netns container up type macvlan");
+  options.network_namespace = "/run/netns/container";
+  options.bpf_directory = "/sys/fs/bpf/container";
+  options.interface_names = {"child"};
+  reopen_source();
+  poll_source();
+  EXPECT_THAT(poll_source().losses, Not(IsEmpty()));
+}
+
+TEST_F(OtherProgramsTest, KnownIssueXdpProgramThatComesAndGoesDuringARestartIsNoLoss) {
+  const FileDescriptor program = load_program(BPF_PROG_TYPE_XDP, XDP_DROP);
+  const std::string position = poll_source().position;
+  source.reset();
+  set_xdp_program(program.get());
+  const Timestamp while_hidden = get_separating_time();
+  set_xdp_program(-1);
+  reopen_source();
+  ASSERT_TRUE(source->seek_position(position));
+  const bool has_loss = poll_until_complete().has_loss_covering(Scope::kDetached, while_hidden);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_loss), "has_loss");
 }
 
 TEST_F(OtherProgramsTest, TcxProgramThatComesAndGoesBetweenTwoVerificationsIsALoss) {
