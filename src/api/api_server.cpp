@@ -25,7 +25,7 @@ struct Route {
 
 constexpr char kSearchParameters[] =
     "from to number since until on time_zone status node finding peer worst min_duration max_duration "
-    "min_mos "
+    "min_mos header user_agent codec "
     "max_mos min_loss max_loss page_size page_token";
 constexpr char kDumpParameters[] = "deduplicate signaling_only no_payload peer provisional";
 constexpr char kPcapngParameters[] = "deduplicate signaling_only no_payload peer provisional with_related";

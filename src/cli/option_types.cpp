@@ -95,6 +95,9 @@ void add_linking_options(CLI::App& command, LinkOptions& options) {
   add_list_option(command, "--link-header", options.link_headers, "NAME",
                   "SIP header that has one value in all legs of a call, and in no other call")
       ->check(header_validator);
+  add_list_option(command, "--indexed-header", options.indexed_headers, "NAME",
+                  "SIP header by whose value a search finds calls")
+      ->check(header_validator);
   add_list_option(command, "--parent-header", options.parent_headers, "NAME",
                   "Additional SIP header that holds the parent leg's Call-ID")
       ->check(header_validator);

@@ -37,7 +37,7 @@ void add_search_command(CommandLine& command_line) {
   };
   auto options = std::make_shared<Options>();
   CLI::App& command = command_line.add_command(
-      "search", "Find calls by number, peer, time, status, node, finding or quality");
+      "search", "Find calls by number, peer, time, status, node, header, finding or quality");
   command
       .add_option("--from", options->parameters["from"],
                   "Caller, in national or international form; a final * matches a prefix")
@@ -51,6 +51,12 @@ void add_search_command(CommandLine& command_line) {
   command.add_option("--node", options->parameters["node"], "A node that carried the call")
       ->type_name("NAME");
   command.add_option("--finding", options->parameters["finding"], "Such as one_way_audio")->type_name("KIND");
+  command.add_option("--header", options->parameters["header"], "A header that the nodes have in --indexed-header")
+      ->type_name("NAME=VALUE");
+  command.add_option("--user-agent", options->parameters["user_agent"], "Part of a User-Agent or Server header")
+      ->type_name("TEXT");
+  command.add_option("--codec", options->parameters["codec"], "A codec in the call's RTP, such as PCMA")
+      ->type_name("NAME");
   command
       .add_option("--peer", options->parameters["peer"],
                   "A SIP address of an attempt; status, finding and quality are then those of its attempts")

@@ -209,6 +209,7 @@ class DialogState::Update {
     if (is_success) apply_answer();
     if (attempt.status >= 200) return;
     if (std::exchange(attempt.status, message_.status) == 0) attempt.deadline = 0;
+    if (message_.status / 10 == 18 && attempt.alerting_time == 0) attempt.alerting_time = event_.time;
     if (message_.status < 200) return;
 
     state_.end_attempt(attempt, event_.time);

@@ -24,6 +24,9 @@ struct SearchQuery {
   std::vector<std::string> statuses;  // Any may match. Each has three digits, or only the first for a class.
   std::string node;
   std::string finding;
+  std::string header;      // From make_indexed_header.
+  std::string user_agent;  // A part of one, in any case.
+  std::string codec;
   std::optional<IpPrefix> peer;  // Limits `statuses`, `finding` and the audio quality to its attempts.
   ValueBounds duration_seconds;
   ValueBounds mos;

@@ -1,5 +1,6 @@
 #include "index/search_terms.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
@@ -23,6 +24,9 @@ constexpr char kStatusKind = 's';
 constexpr char kChallengeKind = 'c';  // The status of a digest challenge that was answered with a retry.
 constexpr char kNodeKind = 'n';
 constexpr char kAddressKind = 'a';
+constexpr char kHeaderKind = 'h';
+constexpr char kUserAgentKind = 'u';
+constexpr char kCodecKind = 'o';
 constexpr char kDurationKind = 'd';
 constexpr char kMosKind = 'm';
 constexpr char kLossKind = 'l';
@@ -89,6 +93,18 @@ void add_number_terms(const Message& message, std::set<std::string>& terms) {
   add_number_forms(kToKind, message.to_number(), terms);
 }
 
+// Terms are joined with zero bytes.
+std::string make_text_term(char kind, std::string text) {
+  std::ranges::replace(text, '\0', ' ');
+  return kind + absl::AsciiStrToLower(text);
+}
+
+void add_codec_terms(const pb::Manifest& manifest, std::set<std::string>& terms) {
+  for (const pb::MediaHop& hop : manifest.media_path()) {
+    for (const std::string& codec : list_codecs(hop)) terms.insert(make_text_term(kCodecKind, codec));
+  }
+}
+
 using Attempts = std::vector<const pb::Attempt*>;
 
 void append_attempts(const pb::LegRecord& leg, Attempts& attempts) {
@@ -114,6 +130,9 @@ void add_leg_terms(const pb::LegRecord& leg, const Attempts& call_attempts, std:
   add_number_terms(leg, terms);
   for (const std::string& number : leg.other_from_numbers()) add_number_forms(kFromKind, number, terms);
   for (const std::string& number : leg.other_to_numbers()) add_number_forms(kToKind, number, terms);
+  for (const std::string& header : leg.indexed_headers()) terms.insert(kHeaderKind + header);
+  for (const std::string& user_agent : leg.user_agents())
+    terms.insert(make_text_term(kUserAgentKind, user_agent));
   if (std::ranges::count(leg.attempts(), leg.final_status(), &pb::Attempt::final_status) == 0)
     terms.insert(kStatusKind + std::to_string(leg.final_status()));
   for (const pb::Attempt& attempt : leg.attempts()) {
@@ -160,6 +179,7 @@ bool matches_term(std::string_view term, std::string_view expected, const pb::Se
   if (!is_number_term(expected)) {
     if (expected.size() < 2 || !term.starts_with(expected[0])) return false;
     if (term[0] == kAddressKind) return matches_address(term, expected);
+    if (term[0] == kUserAgentKind) return term.find(expected.substr(1), 1) != std::string_view::npos;
     if (term[0] == kDurationKind || term[0] == kMosKind || term[0] == kLossKind) {
       const double difference = parse_value(term.substr(1)) - parse_value(expected.substr(2));
       return expected[1] == '<' ? difference <= 0 : difference >= 0;
@@ -234,6 +254,7 @@ pb::SearchEntry make_search_entry(const pb::Manifest& manifest) {
   if (summary.state == pb::Manifest::SEALED)
     terms.insert(fmt::format("{}{:.1f}", kDurationKind, to_seconds(summary.end - summary.start)));
   add_audio_terms(summary, terms);
+  add_codec_terms(manifest, terms);
   return make_entry(manifest.start(), terms);
 }
 
@@ -274,6 +295,7 @@ StatusOr<SearchConditions> make_search_conditions(const SearchQuery& query, int 
     if (condition.term().size() > conditions[0].term().size())
       conditions.SwapElements(0, conditions.size() - 1);
   }
+  if (!query.header.empty()) conditions.Add()->set_term(kHeaderKind + query.header);
   if (!query.finding.empty()) conditions.Add()->set_term(kFindingKind + query.finding);
   // The keys of a quality class continue with an address or a node, so these conditions are adjacent.
   if (query.lists_worst_first)
@@ -281,6 +303,8 @@ StatusOr<SearchConditions> make_search_conditions(const SearchQuery& query, int 
   if (query.peer) conditions.Add()->set_term(make_address_condition(*query.peer));
   if (!query.node.empty()) conditions.Add()->set_term(kNodeKind + query.node);
   add_status_condition(query.statuses, conditions);
+  if (!query.user_agent.empty()) conditions.Add()->set_term(make_text_term(kUserAgentKind, query.user_agent));
+  if (!query.codec.empty()) conditions.Add()->set_term(make_text_term(kCodecKind, query.codec));
   if (query.lists_worst_first && mos_tenths != kMinWorstMosTenths)
     add_bounds(kMosKind, {worst_mos, worst_mos}, conditions);
   add_bounds(kDurationKind, query.duration_seconds, conditions);
@@ -312,7 +336,7 @@ std::vector<std::string> list_key_terms(const pb::SearchEntry& entry) {
   std::vector<std::string> keys;
   for (const std::string& term : entry.terms()) {
     const char kind = term[0];
-    if (is_number_term(term) || kind == kFindingKind || kind == kAddressKind || kind == kQualityKind)
+    if (is_number_term(term) || kind == kFindingKind || kind == kAddressKind || kind == kQualityKind || kind == kHeaderKind)
       keys.push_back(term);
     if (quality != entry.terms().end() && (kind == kAddressKind || kind == kNodeKind))
       keys.push_back(*quality + term);
@@ -332,7 +356,7 @@ std::vector<KeyTerm> list_candidate_keys(const SearchConditions& conditions) {
     if (scope[0] == kAddressKind) return {make_address_key(term, scope)};
     if (scope[0] == kNodeKind) return {{term + scope}};
   }
-  if (term[0] == kQualityKind || term[0] == kFindingKind) return {{term}};
+  if (term[0] == kQualityKind || term[0] == kFindingKind || term[0] == kHeaderKind) return {{term}};
   return {};
 }
 

@@ -74,6 +74,8 @@ Json make_leg_json(const pb::ManifestLeg& leg) {
   json["to"] = state.to_number();
   json["other_from"] = std::vector(state.other_from_numbers().begin(), state.other_from_numbers().end());
   json["other_to"] = std::vector(state.other_to_numbers().begin(), state.other_to_numbers().end());
+  json["user_agents"] = make_array_json(state.user_agents(), std::identity());
+  json["indexed_headers"] = make_array_json(state.indexed_headers(), std::identity());
   json["start"] = make_time_json(state.start());
   json["answered_at"] = make_time_json(state.answered_at());
   json["end"] = make_time_json(state.end());

@@ -31,9 +31,9 @@ void merge_attempts(const CallLeg& leg, pb::LegRecord& merged) {
   for (const pb::Attempt* attempt : sorted) *merged.add_attempts() = *attempt;
 }
 
-void add_missing_numbers(const auto& numbers, auto& merged) {
-  for (const std::string& number : numbers) {
-    if (std::ranges::count(merged, number) == 0) *merged.Add() = number;
+void add_missing_values(const auto& values, auto& merged) {
+  for (const std::string& value : values) {
+    if (std::ranges::count(merged, value) == 0) *merged.Add() = value;
   }
 }
 
@@ -73,8 +73,10 @@ pb::LegRecord merge_states(const CallLeg& leg) {
     if (merged.media_nodes().empty()) *merged.mutable_media_nodes() = state.media_nodes();
     if (state.media_changes_size() > merged.media_changes_size())
       *merged.mutable_media_changes() = state.media_changes();
-    add_missing_numbers(state.other_from_numbers(), *merged.mutable_other_from_numbers());
-    add_missing_numbers(state.other_to_numbers(), *merged.mutable_other_to_numbers());
+    add_missing_values(state.other_from_numbers(), *merged.mutable_other_from_numbers());
+    add_missing_values(state.other_to_numbers(), *merged.mutable_other_to_numbers());
+    add_missing_values(state.user_agents(), *merged.mutable_user_agents());
+    add_missing_values(state.indexed_headers(), *merged.mutable_indexed_headers());
     if (state.has_direct_candidates()) merged.set_has_direct_candidates(true);
     if (state.has_srtp_keys()) merged.set_has_srtp_keys(true);
     if (state.is_recording_session()) merged.set_is_recording_session(true);

@@ -76,6 +76,8 @@ void store_header(SipHeader header, SipMessage& message) {
     set_once(message.content_disposition, header.value);
   } else if (header.has_name("content-length", 'l') && !message.content_length) {
     message.content_length = parse_number<uint32_t>(header.value);
+  } else if (header.has_name("user-agent") || header.has_name("server")) {
+    set_once(message.user_agent, header.value);
   } else if (header.is_asserted_identity()) {
     message.has_asserted_identity = true;
   }

@@ -47,6 +47,7 @@ struct SipMessage {
   std::string_view contact;
   std::string_view content_type;
   std::string_view content_disposition;
+  std::string_view user_agent;  // Or the Server header.
   size_t header_size = 0;  // Through the empty line, or 0 if the input ends before it.
   std::optional<uint32_t> content_length;
   bool has_asserted_identity = false;

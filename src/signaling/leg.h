@@ -250,9 +250,11 @@ struct LegParties {
   std::string to_number;
   std::vector<std::string> other_from_numbers;  // Asserted identities.
   std::vector<std::string> other_to_numbers;    // From Request-URIs.
+  std::vector<std::string> user_agents;
+  std::vector<std::string> indexed_headers;
 
   void serialize(auto& archive) {
-    archive(call_id, from_tag, from_number, to_number, other_from_numbers, other_to_numbers);
+    archive(call_id, from_tag, from_number, to_number, other_from_numbers, other_to_numbers, user_agents, indexed_headers);
   }
 };
 

@@ -57,6 +57,8 @@ void write_state(const TrackerState& state, const Leg& leg, pb::LegRecord& recor
     record.add_other_from_numbers(escape_invalid_utf8(number));
   for (const std::string& number : leg.other_to_numbers)
     record.add_other_to_numbers(escape_invalid_utf8(number));
+  for (const std::string& user_agent : leg.user_agents) record.add_user_agents(escape_invalid_utf8(user_agent));
+  for (const std::string& header : leg.indexed_headers) record.add_indexed_headers(escape_invalid_utf8(header));
   record.set_is_unacknowledged(leg.get_acknowledgement() == Acknowledgement::kTimedOut);
   record.set_has_missed_invite(leg.has_missed_invite);
   record.set_is_transit(leg.is_transit);
@@ -71,6 +73,8 @@ void write_state(const TrackerState& state, const Leg& leg, pb::LegRecord& recor
     entry.set_destination(encode_endpoint(attempt.destination));
     entry.set_start(attempt.start);
     entry.set_end(attempt.end);
+    if (attempt.alerting_time != 0)
+      entry.set_alerting_delay(std::max<Duration>(1, attempt.alerting_time - attempt.start));
     if (attempt.status >= 200) entry.set_final_status(attempt.status);
     if (leg.get_end() == 0 || leg.has_open_side() || attempt.bye_time < leg.get_end())
       entry.set_bye_time(attempt.bye_time);

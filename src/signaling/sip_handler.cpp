@@ -17,6 +17,7 @@
 #include "signaling/leg_history.h"
 #include "signaling/leg_lifetime.h"
 #include "signaling/leg_records.h"
+#include "signaling/search_headers.h"
 #include "signaling/linking.h"
 #include "signaling/missing_copies.h"
 #include "signaling/previous_calls.h"
@@ -398,6 +399,7 @@ void apply_message(TrackerState& state, const DialogMatch& match, const SipMessa
   if (!callee_tag.empty())
     state.legs.get_alias_index().add_key(leg, state.make_id(message.call_id, callee_tag).tag_hash);
   if (!event.description.media.empty()) leg.last_sdp_time = state.now;
+  record_search_headers(state, leg, message);
   if (message.is_initial_invite()) {
     add_other_numbers(leg, message);
     link_by_invite(state, leg, event);
