@@ -44,6 +44,10 @@ struct ApiBackend {
     };
     return submit_task(node.loop, run(create_task)).get();
   }
+  std::shared_ptr<const ClusterView> get_view() {
+    return run_on_loop(
+        [this]() -> Task<std::shared_ptr<const ClusterView>> { co_return node.membership.get_view(); });
+  }
 };
 
 struct ApiRequest {

@@ -16,7 +16,8 @@ StatusOr<std::string> parse_header_query(const std::string& text, const ClusterV
   const std::string name(absl::StripAsciiWhitespace(text.substr(0, separator)));
   std::set<std::string> indexed_names;
   for (const pb::NodeInfo& node : view.get_nodes()) {
-    for (const std::string& header : node.indexed_headers()) indexed_names.insert(absl::AsciiStrToLower(header));
+    for (const std::string& header : node.indexed_headers())
+      indexed_names.insert(absl::AsciiStrToLower(header));
   }
   if (indexed_names.contains(absl::AsciiStrToLower(name)))
     return escape_invalid_utf8(make_indexed_header(name, std::string_view(text).substr(separator + 1)));

@@ -10,12 +10,14 @@
 #include <nlohmann/json.hpp>
 
 #include "api/handlers.h"
+#include "api/header_query.h"
 #include "api/new_call_lookup.h"
 #include "base/hash.h"
 #include "findings/findings.h"
 #include "manifest/manifest_json.h"
 #include "manifest/media_expiry.h"
 #include "protocol/pasted_text.h"
+#include "records/conversions.h"
 
 namespace callcap {
 namespace {
@@ -43,12 +45,8 @@ Json make_summary_json(const CallSummary& call, const Topology& topology) {
           {"findings", call.finding_kinds}};
 }
 
-Task<std::shared_ptr<const Topology>> read_topology(const NodeContext& node) {
-  co_return node.membership.get_view()->get_topology();
-}
-
 HttpResponse report_multiple_matches(ApiBackend& backend, const std::vector<pb::Manifest>& manifests) {
-  const auto topology = backend.run_on_loop([&] { return read_topology(backend.node); });
+  const auto topology = backend.get_view()->get_topology();
   Json calls = Json::array();
   for (const pb::Manifest& manifest : manifests)
     calls.push_back(make_summary_json(make_call_summary(manifest), *topology));
@@ -139,6 +137,8 @@ StatusOr<SearchQuery> parse_search_query(const ApiRequest& request) {
                     .either_number = parse_pasted_number(http.get_parameter("number")),
                     .node = http.get_parameter("node"),
                     .finding = http.get_parameter("finding"),
+                    .user_agent = escape_invalid_utf8(http.get_parameter("user_agent")),
+                    .codec = escape_invalid_utf8(http.get_parameter("codec")),
                     .page_token = http.get_parameter("page_token")};
   if (!std::ranges::all_of(query.node, absl::ascii_isgraph))
     return absl::InvalidArgumentError(fmt::format("node is \"{}\", expected a node name", query.node));
@@ -146,6 +146,9 @@ StatusOr<SearchQuery> parse_search_query(const ApiRequest& request) {
   ASSIGN_OR_RETURN(query.statuses, parse_statuses(http.get_parameter("status")));
   if (const std::string peer = http.get_parameter("peer"); !peer.empty()) {
     ASSIGN_OR_RETURN(query.peer, parse_ip_prefix(peer));
+  }
+  if (const std::string header = http.get_parameter("header"); !header.empty()) {
+    ASSIGN_OR_RETURN(query.header, parse_header_query(header, *request.backend.get_view()));
   }
   ASSIGN_OR_RETURN(query.duration_seconds, parse_bounds(http, "duration"));
   ASSIGN_OR_RETURN(query.mos, parse_bounds(http, "mos"));
@@ -213,7 +216,7 @@ ApiResult search_calls(const ApiRequest& request) {
   ASSIGN_OR_RETURN(const SearchPage page,
                    backend.run_on_loop([&] { return backend.index.search_calls(query); }));
   Json calls = Json::array();
-  const auto topology = backend.run_on_loop([&] { return read_topology(backend.node); });
+  const auto topology = backend.get_view()->get_topology();
   for (const CallSummary& call : page.calls) calls.push_back(make_summary_json(call, *topology));
   Json body = make_page_json("calls", calls, page.next_page_token);
   if (const auto& part = page.missing_part)

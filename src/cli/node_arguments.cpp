@@ -9,7 +9,7 @@
 #include "cli/option_types.h"
 #include "cluster/credentials.h"
 #include "node/machine.h"
-#include "signaling/leg_records.h"
+#include "records/conversions.h"
 
 namespace callcap {
 namespace {
@@ -22,7 +22,7 @@ StatusOr<Endpoint> parse_listen_endpoint(std::string_view option, const std::str
 
 // Other nodes could not parse a message with such a value.
 Status check_utf8(std::string_view option, const std::string& value) {
-  const std::string escaped = signaling::escape_invalid_utf8(value);
+  const std::string escaped = escape_invalid_utf8(value);
   if (escaped == value) return absl::OkStatus();
   return absl::InvalidArgumentError(fmt::format("{} '{}' must be UTF-8", option, escaped));
 }

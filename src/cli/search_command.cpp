@@ -51,9 +51,12 @@ void add_search_command(CommandLine& command_line) {
   command.add_option("--node", options->parameters["node"], "A node that carried the call")
       ->type_name("NAME");
   command.add_option("--finding", options->parameters["finding"], "Such as one_way_audio")->type_name("KIND");
-  command.add_option("--header", options->parameters["header"], "A header that the nodes have in --indexed-header")
+  command
+      .add_option("--header", options->parameters["header"],
+                  "A header that the nodes have in --indexed-header")
       ->type_name("NAME=VALUE");
-  command.add_option("--user-agent", options->parameters["user_agent"], "Part of a User-Agent or Server header")
+  command
+      .add_option("--user-agent", options->parameters["user_agent"], "Part of a User-Agent or Server header")
       ->type_name("TEXT");
   command.add_option("--codec", options->parameters["codec"], "A codec in the call's RTP, such as PCMA")
       ->type_name("NAME");

@@ -57,13 +57,6 @@ bool is_playable_codec(const pb::MediaHop& hop, const std::string& codec) {
          (!hop.is_encrypted() || hop.has_srtp_keys());
 }
 
-// The main codec is first.
-std::vector<std::string> list_codecs(const pb::MediaHop& hop) {
-  std::vector<std::string> codecs = {hop.codec()};
-  codecs.insert(codecs.end(), hop.other_codecs().begin(), hop.other_codecs().end());
-  return codecs;
-}
-
 void add_codec(const std::string& name, pb::MediaHop& hop) {
   const std::string codec = normalize_codec(name);
   if (codec.empty() || std::ranges::count(list_codecs(hop), codec) != 0) return;

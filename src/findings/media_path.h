@@ -38,6 +38,13 @@ RangeSet get_active_times(const pb::MediaHop& hop);
 // both ends of a call receives a stream only after it has sent it.
 bool is_input_of(const pb::MediaHop& input, const pb::MediaHop& output);
 
+// The main codec is first.
+inline std::vector<std::string> list_codecs(const pb::MediaHop& hop) {
+  std::vector<std::string> codecs = {hop.codec()};
+  codecs.insert(codecs.end(), hop.other_codecs().begin(), hop.other_codecs().end());
+  return codecs;
+}
+
 // Returns the codecs of `hop` that cannot be exported as WAV, such as "GSM" or "encrypted PCMU".
 std::vector<std::string> list_unplayable_codecs(const pb::MediaHop& hop);
 // Returns the main one of the other codecs, or an empty string.

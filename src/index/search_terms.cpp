@@ -8,7 +8,7 @@
 
 #include "base/number_matching.h"
 #include "base/time_units.h"
-#include "findings/stream_records.h"
+#include "findings/media_path.h"
 #include "index/number_query.h"
 #include "index/peer_attempts.h"
 #include "index/row.h"
@@ -102,6 +102,9 @@ std::string make_text_term(char kind, std::string text) {
 void add_codec_terms(const pb::Manifest& manifest, std::set<std::string>& terms) {
   for (const pb::MediaHop& hop : manifest.media_path()) {
     for (const std::string& codec : list_codecs(hop)) terms.insert(make_text_term(kCodecKind, codec));
+  }
+  for (const pb::Record& record : manifest.streams()) {
+    if (record.stream().has_fax()) terms.insert(make_text_term(kCodecKind, "T.38"));
   }
 }
 
@@ -304,7 +307,8 @@ StatusOr<SearchConditions> make_search_conditions(const SearchQuery& query, int 
   if (!query.node.empty()) conditions.Add()->set_term(kNodeKind + query.node);
   add_status_condition(query.statuses, conditions);
   if (!query.user_agent.empty()) conditions.Add()->set_term(make_text_term(kUserAgentKind, query.user_agent));
-  if (!query.codec.empty()) conditions.Add()->set_term(make_text_term(kCodecKind, query.codec));
+  if (!query.codec.empty())
+    conditions.Add()->set_term(make_text_term(kCodecKind, normalize_codec(query.codec)));
   if (query.lists_worst_first && mos_tenths != kMinWorstMosTenths)
     add_bounds(kMosKind, {worst_mos, worst_mos}, conditions);
   add_bounds(kDurationKind, query.duration_seconds, conditions);
@@ -336,7 +340,8 @@ std::vector<std::string> list_key_terms(const pb::SearchEntry& entry) {
   std::vector<std::string> keys;
   for (const std::string& term : entry.terms()) {
     const char kind = term[0];
-    if (is_number_term(term) || kind == kFindingKind || kind == kAddressKind || kind == kQualityKind || kind == kHeaderKind)
+    if (is_number_term(term) || kind == kFindingKind || kind == kAddressKind || kind == kQualityKind ||
+        kind == kHeaderKind)
       keys.push_back(term);
     if (quality != entry.terms().end() && (kind == kAddressKind || kind == kNodeKind))
       keys.push_back(*quality + term);

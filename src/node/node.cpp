@@ -254,6 +254,7 @@ class Node {
     ASSIGN_OR_RETURN(const DiskSpace space, store_directories_->get_space());
     set_disk_space(node, registration_, space);
     if (!options_.is_sniffer) return node;
+    for (const std::string& name : options_.sniffer.linking.indexed_headers) node.add_indexed_headers(name);
     ASSIGN_OR_RETURN(const auto scope,
                      NetworkNamespaceScope::enter_namespace(options_.capture.network_namespace));
     ASSIGN_OR_RETURN(const std::set<IpAddress> addresses,

@@ -48,7 +48,7 @@ struct SipMessage {
   std::string_view content_type;
   std::string_view content_disposition;
   std::string_view user_agent;  // Or the Server header.
-  size_t header_size = 0;  // Through the empty line, or 0 if the input ends before it.
+  size_t header_size = 0;       // Through the empty line, or 0 if the input ends before it.
   std::optional<uint32_t> content_length;
   bool has_asserted_identity = false;
   bool is_to_untagged_party = false;  // Set by the caller for a request in a dialog whose To tag is empty.

@@ -1,5 +1,8 @@
 #include "records/conversions.h"
 
+#include <fmt/format.h>
+#include <google/protobuf/stubs/common.h>
+
 namespace callcap {
 
 pb::LegId to_proto(const LegId& leg) {
@@ -45,6 +48,18 @@ pb::Record make_record(const LegId& leg, std::string_view node, Timestamp time) 
   record.set_node(node.data(), node.size());
   record.set_time(time);
   return record;
+}
+
+std::string escape_invalid_utf8(std::string_view text) {
+  std::string result;
+  while (true) {
+    const size_t valid_size =
+        google::protobuf::internal::UTF8SpnStructurallyValid({text.data(), text.size()});
+    result.append(text.substr(0, valid_size));
+    if (valid_size == text.size()) return result;
+    result += fmt::format("%{:02X}", static_cast<uint8_t>(text[valid_size]));
+    text.remove_prefix(valid_size + 1);
+  }
 }
 
 }  // namespace callcap

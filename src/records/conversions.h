@@ -24,4 +24,7 @@ void add_packet_index(PacketRuns& runs, uint32_t track_key, uint32_t index);
 // Returns a record whose fact the caller sets.
 pb::Record make_record(const LegId& leg, std::string_view node, Timestamp time);
 
+// Returns `text` with the bytes that are not valid UTF-8 percent-encoded.
+std::string escape_invalid_utf8(std::string_view text);
+
 }  // namespace callcap

@@ -254,7 +254,8 @@ struct LegParties {
   std::vector<std::string> indexed_headers;
 
   void serialize(auto& archive) {
-    archive(call_id, from_tag, from_number, to_number, other_from_numbers, other_to_numbers, user_agents, indexed_headers);
+    archive(call_id, from_tag, from_number, to_number, other_from_numbers, other_to_numbers, user_agents,
+            indexed_headers);
   }
 };
 

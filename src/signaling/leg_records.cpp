@@ -1,7 +1,6 @@
 #include "signaling/leg_records.h"
 
 #include <fmt/core.h>
-#include <google/protobuf/stubs/common.h>
 
 #include "records/conversions.h"
 #include "records/gap_reason.h"
@@ -57,8 +56,10 @@ void write_state(const TrackerState& state, const Leg& leg, pb::LegRecord& recor
     record.add_other_from_numbers(escape_invalid_utf8(number));
   for (const std::string& number : leg.other_to_numbers)
     record.add_other_to_numbers(escape_invalid_utf8(number));
-  for (const std::string& user_agent : leg.user_agents) record.add_user_agents(escape_invalid_utf8(user_agent));
-  for (const std::string& header : leg.indexed_headers) record.add_indexed_headers(escape_invalid_utf8(header));
+  for (const std::string& user_agent : leg.user_agents)
+    record.add_user_agents(escape_invalid_utf8(user_agent));
+  for (const std::string& header : leg.indexed_headers)
+    record.add_indexed_headers(escape_invalid_utf8(header));
   record.set_is_unacknowledged(leg.get_acknowledgement() == Acknowledgement::kTimedOut);
   record.set_has_missed_invite(leg.has_missed_invite);
   record.set_is_transit(leg.is_transit);
@@ -259,18 +260,6 @@ void publish_open_gap(TrackerState& state, const Leg& leg, OpenGap& gap) {
 }
 
 }  // namespace
-
-std::string escape_invalid_utf8(std::string_view text) {
-  std::string result;
-  while (true) {
-    const size_t valid_size =
-        google::protobuf::internal::UTF8SpnStructurallyValid({text.data(), text.size()});
-    result.append(text.substr(0, valid_size));
-    if (valid_size == text.size()) return result;
-    result += fmt::format("%{:02X}", static_cast<uint8_t>(text[valid_size]));
-    text.remove_prefix(valid_size + 1);
-  }
-}
 
 std::string serialize_leg_state(const TrackerState& state, const Leg& leg) {
   pb::LegRecord record;

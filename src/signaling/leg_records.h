@@ -1,12 +1,10 @@
 #pragma once
 
+#include "records/conversions.h"
 #include "signaling/tracker_state.h"
 
 // The index records of a leg. A shed leg publishes only its ShedRecord.
 namespace callcap::signaling {
-
-// Returns `text` with the bytes that are not valid UTF-8 percent-encoded.
-std::string escape_invalid_utf8(std::string_view text);
 
 // Publishes the state, expectations and gaps that changed since the last call.
 void publish_leg(TrackerState& state, Leg& leg);

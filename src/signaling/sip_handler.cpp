@@ -17,10 +17,10 @@
 #include "signaling/leg_history.h"
 #include "signaling/leg_lifetime.h"
 #include "signaling/leg_records.h"
-#include "signaling/search_headers.h"
 #include "signaling/linking.h"
 #include "signaling/missing_copies.h"
 #include "signaling/previous_calls.h"
+#include "signaling/search_headers.h"
 #include "signaling/sip_address_moves.h"
 
 namespace callcap::signaling {

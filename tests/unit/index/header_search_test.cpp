@@ -30,7 +30,8 @@ TEST_F(HeaderSearchTest, FindsCallsByHeaderUserAgentAndCodecUntilTheirDeletion) 
   publish_described_call("second", "acme 12", "FreeSWITCH", "G729A");
   for (const Duration duration : {2 * kSecond, 2 * kMinute}) {
     cluster->run_for(duration);
-    EXPECT_THAT(search_call_ids({.header = make_indexed_header("x-ACCOUNT", " acme\r\n 1")}), ElementsAre("first"));
+    EXPECT_THAT(search_call_ids({.header = make_indexed_header("x-ACCOUNT", " acme\r\n 1")}),
+                ElementsAre("first"));
     EXPECT_THAT(search_call_ids({.header = make_indexed_header("X-Other", "acme 1")}), IsEmpty());
     EXPECT_THAT(search_call_ids({.user_agent = "switch"}), ElementsAre("second"));
   }
@@ -38,8 +39,9 @@ TEST_F(HeaderSearchTest, FindsCallsByHeaderUserAgentAndCodecUntilTheirDeletion) 
   EXPECT_THAT(search_call_ids({.user_agent = "switch", .codec = "PCMA"}), IsEmpty());
 
   const auto has_header_key = [&] {
-    return std::ranges::any_of(list_keys("index1", "s"),
-                               [](const std::string& key) { return key.find("acme 12") != std::string::npos; });
+    return std::ranges::any_of(list_keys("index1", "s"), [](const std::string& key) {
+      return key.find("acme 12") != std::string::npos;
+    });
   };
   ASSERT_TRUE(has_header_key());
   ASSERT_TRUE(run_task(get_client().delete_call(find_call("second"))).ok());
