@@ -7,10 +7,13 @@ import {createActionButton, createCard, createHtml} from './dom.js';
  * @param {Manifest} manifest
  * @param {() => void} reloadPage
  */
-export function createRetentionCard({id, is_kept: isKept}, reloadPage) {
+export function createRetentionCard({id, is_kept: isKept, may_include_other_call: mayIncludeOtherCall}, reloadPage) {
   const output = createHtml('div');
   const keptInput = createHtml('input', {type: 'checkbox', name: 'include_kept'});
   const keptLabel = createHtml('label', {class: 'checkbox', hidden: !isKept}, keptInput, 'Delete although it is kept');
+  const otherCallInput = createHtml('input', {type: 'checkbox', name: 'include_other_call'});
+  const otherCallLabel = createHtml('label', {class: 'checkbox', hidden: !mayIncludeOtherCall}, otherCallInput,
+    'Delete although it may include another call with the same Call-ID and From tag');
 
   /**
    * Continues if the user opens another page.
@@ -24,6 +27,7 @@ export function createRetentionCard({id, is_kept: isKept}, reloadPage) {
       if (json.warnings?.length) alert([json.message, ...json.warnings].join('\n\nWarning: '));
     } catch (error) {
       if (error instanceof ApiError && error.body.error === 'call_is_kept') keptLabel.hidden = false;
+      if (error instanceof ApiError && error.body.error === 'call_may_include_other_call') otherCallLabel.hidden = false;
       throw describeActionError(`${action} ${id}`, error);
     }
     if (output.isConnected) reloadPage();
@@ -31,13 +35,15 @@ export function createRetentionCard({id, is_kept: isKept}, reloadPage) {
 
   const deleteCall = async () => {
     if (!confirm('Delete this call? It cannot be undone.')) return;
-    await modifyCall('DELETE', `?include_kept=${keptInput.checked}`, 'The deletion of');
+    const query = `?include_kept=${keptInput.checked}&include_other_call=${otherCallInput.checked}`;
+    await modifyCall('DELETE', query, 'The deletion of');
   };
   return createCard('Retention',
     createHtml('p', {}, isKept ? 'The call is kept until it is deleted.' : 'The call expires with the retention period.'),
     createHtml('div', {class: 'export-form'},
       !isKept && createActionButton('Keep call', output, () => modifyCall('POST', '/keep', 'Keeping')),
       keptLabel,
+      otherCallLabel,
       createActionButton('Delete call', output, deleteCall)),
     output);
 }

@@ -76,6 +76,7 @@ interface Manifest {
   end: string | null;
   end_reason?: string;
   is_end_confirmed?: boolean;
+  may_include_other_call?: boolean;
   is_kept: boolean;
   packet_count: number;
   legs: Leg[];

@@ -1,3 +1,4 @@
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
@@ -24,12 +25,14 @@ Json make_token_json(const pb::Token& token) {
           {"revoked_at", token.revoked_at() == 0 ? Json() : Json(format_time(token.revoked_at()))}};
 }
 
-ApiResult refuse_deletion(const ApiRequest& request, const std::string& id) {
+// `reason` follows the call's id in the message. `parameter` overrides the refusal.
+ApiResult refuse_deletion(const ApiRequest& request, const std::string& id, std::string_view error,
+                          std::string_view reason, std::string_view parameter) {
   RETURN_IF_ERROR(request.write_audit_entry("delete_refused", id));
-  const std::string message = fmt::format(
-      "call {} is kept, and was not deleted; to delete it anyway, give --include-kept (include_kept=true)",
-      id);
-  return make_json_response({{"error", "call_is_kept"}, {"message", message}}, 409);
+  const std::string message =
+      fmt::format("call {} {}, and was not deleted; to delete it anyway, give --{} ({}=true)", id, reason,
+                  absl::StrReplaceAll(std::string(parameter), {{"_", "-"}}), parameter);
+  return make_json_response({{"error", error}, {"message", message}}, 409);
 }
 
 HttpResponse confirm_deletion(const std::string& id, const DeletionRemainder& remainder) {
@@ -40,7 +43,7 @@ HttpResponse confirm_deletion(const std::string& id, const DeletionRemainder& re
   }
   if (remainder.may_have_later_part) {
     warnings.emplace_back(
-        "it may have continued during a gap. If a later part is captured, that is listed under the same "
+        "it may continue during a gap. If a later part is captured, that is listed under the same "
         "Call-ID, and must be deleted too");
   }
   return make_json_response({{"message", fmt::format("call {} is deleted", id)},
@@ -62,7 +65,16 @@ ApiResult keep_call(const ApiRequest& request, pb::Manifest manifest) {
 ApiResult delete_call(const ApiRequest& request, pb::Manifest manifest) {
   ApiBackend& backend = request.backend;
   ASSIGN_OR_RETURN(const bool includes_kept, request.http.get_flag("include_kept"));
-  if (manifest.is_kept() && !includes_kept) return refuse_deletion(request, manifest.id());
+  ASSIGN_OR_RETURN(const bool includes_other_call, request.http.get_flag("include_other_call"));
+  const auto refuse_kept_call = [&] {
+    return refuse_deletion(request, manifest.id(), "call_is_kept", "is kept", "include_kept");
+  };
+  if (manifest.is_kept() && !includes_kept) return refuse_kept_call();
+  if (manifest.may_include_other_call() && !includes_other_call) {
+    return refuse_deletion(request, manifest.id(), "call_may_include_other_call",
+                           "may include another call with the same Call-ID and From tag",
+                           "include_other_call");
+  }
   ASSIGN_OR_RETURN(const DeletionRemainder remainder,
                    backend.run_on_loop([&] { return find_deletion_remainder(backend.index, manifest); }));
   RETURN_IF_ERROR(request.write_audit_entry("delete", manifest.id() + (manifest.is_kept() ? " kept" : "")));
@@ -70,7 +82,7 @@ ApiResult delete_call(const ApiRequest& request, pb::Manifest manifest) {
     return includes_kept ? backend.index.delete_call(manifest)
                          : delete_unkept_call(backend.node, backend.index, manifest);
   });
-  if (!includes_kept && absl::IsFailedPrecondition(status)) return refuse_deletion(request, manifest.id());
+  if (!includes_kept && absl::IsFailedPrecondition(status)) return refuse_kept_call();
   RETURN_IF_ERROR(to_unavailable(status));
   return confirm_deletion(manifest.id(), remainder);
 }

@@ -46,7 +46,7 @@ constexpr Route kRoutes[] = {
     {"GET", "v1/calls/*/dtmf", pb::Token::MEDIA, handle_call<list_dtmf_events>},
     {"GET", "v1/calls/*/messages", pb::Token::SIGNALING, handle_call<get_messages>, "provisional"},
     {"POST", "v1/calls/*/keep", pb::Token::ADMIN, handle_call<keep_call>},
-    {"DELETE", "v1/calls/*", pb::Token::ADMIN, handle_call<delete_call>, "include_kept"},
+    {"DELETE", "v1/calls/*", pb::Token::ADMIN, handle_call<delete_call>, "include_kept include_other_call"},
     {"GET", "v1/status", pb::Token::SIGNALING, get_cluster_status, "brief"},
     {"GET", "metrics", pb::Token::SIGNALING, get_metrics},
     {"GET", "v1/identity", pb::Token::SIGNALING, get_identity},

@@ -76,6 +76,7 @@ class InstanceComparison {
     return {.has_invite = later_.has_invite,
             .is_setup_over = is_setup_over(),
             .is_setup_observed = is_setup_observed(),
+            .fits_fork = fits_fork(),
             .has_reused_sequence = has_reused_sequence(),
             .fits_pending_attempt = fits_pending_attempt(),
             .transaction = compare_transactions(),
@@ -127,16 +128,26 @@ class InstanceComparison {
              are_equal_numbers(instance.from_number, later_.from_number));
   }
 
-  // True if the sender of the later INVITE has forked `instance`, or can be another address of a server that
-  // has received it.
-  bool can_cause_invite(const Instance& instance) const {
-    if (later_.attempts.empty()) return true;
-    const Instance::Attempt& invite = later_.attempts.front();
-    const bool has_equal_numbers = compare_numbers(instance, later_) == Numbers::kEqual;
-    return std::ranges::any_of(instance.attempts, [&](const Instance::Attempt& attempt) {
-      return attempt.source == invite.source ||
-             (has_equal_numbers && attempt.destination != invite.destination);
-    });
+  // True if the sender of the later INVITE has sent `attempt` too, before the call's answer could cancel it.
+  bool is_fork(const Instance& instance, const Instance::Attempt& attempt) const {
+    return attempt.source == later_.attempts.front().source && !is_redial(instance, attempt) &&
+           (answer_time_ == 0 || later_.start <= answer_time_ + kForkWindow);
+  }
+
+  // True if the later INVITE can be from another address of the outside server that has received `attempt`.
+  bool is_return(const Instance& instance, const Instance::Attempt& attempt) const {
+    return compare_numbers(instance, later_) == Numbers::kEqual &&
+           attempt.destination != later_.attempts.front().destination &&
+           std::ranges::count(call_, attempt.destination, &Instance::host) == 0;
+  }
+
+  bool fits_fork() const {
+    return !later_.attempts.empty() && !is_setup_over() &&
+           std::ranges::any_of(call_, [&](const Instance& instance) {
+             return std::ranges::any_of(instance.attempts, [&](const Instance::Attempt& attempt) {
+               return is_fork(instance, attempt) || is_return(instance, attempt);
+             });
+           });
   }
 
   // The time of a record can follow its last message, so only the start shows that no loss has followed.
@@ -152,16 +163,19 @@ class InstanceComparison {
   }
 
   bool is_setup_observed() const {
+    if (!later_.has_invite) return false;
+    const bool may_be_fork = fits_fork();
     return std::ranges::any_of(call_, [&](const Instance& instance) {
       const auto can_fork = [&](const Instance::Attempt& attempt) {
-        return later_.loss_end <= attempt.start && !is_redial(instance, attempt) &&
-               can_cause_invite(instance) &&
+        return later_.loss_end <= attempt.start && !is_redial(instance, attempt) && may_be_fork &&
                (answer_time_ == 0 ? attempt.end == 0 : later_.start <= answer_time_ + kForkWindow);
       };
       // No call ends and is dialed again as soon as a retry follows a challenge or the ACK of a failure.
       const Duration max_delay = later_.loss_end <= instance.last_time ? kForkWindow : kMaxHiddenRetryDelay;
-      const bool is_retry = answer_time_ == 0 && later_.start <= instance.last_time + max_delay &&
-                            compare_numbers(instance, later_) == Numbers::kEqual;
+      const bool is_retry =
+          answer_time_ == 0 && later_.start <= instance.last_time + max_delay &&
+          compare_numbers(instance, later_) == Numbers::kEqual &&
+          (may_be_fork || instance.end != 0 || instance.attempts.empty() || later_.attempts.empty());
       return is_on_same_node(instance) &&
              (is_retry || (instance.end == 0 && std::ranges::any_of(instance.attempts, can_fork)));
     });

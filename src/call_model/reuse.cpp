@@ -10,15 +10,19 @@ using Numbers = ReuseEvidence::Numbers;
 using Loss = ReuseEvidence::Loss;
 using Overlap = ReuseEvidence::Overlap;
 
+bool is_invite_proven(const ReuseEvidence& evidence) {
+  return evidence.transaction == Identifier::kCommon ||
+         (evidence.transaction == Identifier::kUnrelated &&
+          (evidence.sender == Sender::kOpenAttempt ||
+           (evidence.dialog == Identifier::kCommon && !evidence.has_reused_sequence)));
+}
+
 Reuse decide_for_invite(const ReuseEvidence& evidence) {
-  if (evidence.transaction == Identifier::kCommon || evidence.overlap == Overlap::kOnOtherNode)
-    return kSameCall;
-  const bool is_reused = evidence.transaction == Identifier::kReused;
-  if (evidence.sender == Sender::kOpenAttempt && !is_reused) return kSameCall;
-  if (evidence.dialog == Identifier::kCommon && !evidence.has_reused_sequence && !is_reused) return kSameCall;
+  if (is_invite_proven(evidence)) return kSameCall;
   if (evidence.numbers == Numbers::kBothDifferent) return kOtherCall;
-  if (evidence.overlap == Overlap::kOnSameNode) return kUndecided;
-  if (is_reused) return kOtherCall;
+  if (evidence.overlap == Overlap::kOnOtherNode && evidence.fits_fork) return kSameCall;
+  if (evidence.overlap != Overlap::kUnknown) return kUndecided;
+  if (evidence.transaction == Identifier::kReused) return kOtherCall;
   const bool has_other_number = evidence.numbers == Numbers::kOneDifferent;
   switch (evidence.phase) {
     case Phase::kSetup:
@@ -48,7 +52,9 @@ Reuse decide_for_missed_invite(const ReuseEvidence& evidence) {
   if (is_open && evidence.loss == Loss::kNone &&
       (evidence.dialog == Identifier::kCommon || evidence.fits_pending_attempt))
     return kSameCall;
-  if (evidence.transaction == Identifier::kCommon || evidence.overlap == Overlap::kOnOtherNode)
+  if (evidence.transaction == Identifier::kCommon ||
+      (evidence.overlap == Overlap::kOnOtherNode &&
+       (evidence.dialog == Identifier::kCommon || evidence.numbers == Numbers::kEqual)))
     return kSameCall;
   if (evidence.dialog == Identifier::kCommon) {
     if (evidence.has_reused_sequence) return kOtherCall;
@@ -56,7 +62,7 @@ Reuse decide_for_missed_invite(const ReuseEvidence& evidence) {
     // A party rejects a request in a dialog that has ended.
     return evidence.acceptance == ReuseEvidence::Acceptance::kNone ? kSameCall : kUndecided;
   }
-  if (evidence.overlap == Overlap::kOnSameNode) return kUndecided;
+  if (evidence.overlap != Overlap::kUnknown) return kUndecided;
   return evidence.phase == Phase::kEnded ? kOtherCall : kUndecided;
 }
 
@@ -64,6 +70,15 @@ Reuse decide_for_missed_invite(const ReuseEvidence& evidence) {
 
 Reuse decide_reuse(const ReuseEvidence& evidence) {
   return evidence.has_invite ? decide_for_invite(evidence) : decide_for_missed_invite(evidence);
+}
+
+bool may_be_concurrent_call(const ReuseEvidence& evidence) {
+  const bool is_open = evidence.phase == Phase::kSetup || evidence.phase == Phase::kAnswered;
+  return is_open &&
+         (evidence.has_invite
+              ? !is_invite_proven(evidence) && evidence.sender != Sender::kFailedAttempt
+              : evidence.overlap == Overlap::kOnOtherNode && evidence.transaction != Identifier::kCommon &&
+                    evidence.dialog != Identifier::kCommon);
 }
 
 }  // namespace callcap

@@ -46,6 +46,8 @@ struct ReuseEvidence {
   bool is_setup_over = false;
   // The later instance's node has missed nothing since an attempt, of which a fork or retry can start.
   bool is_setup_observed = false;
+  // Its INVITE can be a fork of the earlier call's caller, or that call's return from an outside server.
+  bool fits_fork = false;
   bool has_reused_sequence = false;  // A request has a known CSeq on its hop, and another Via branch.
   // The later instance starts inside a dialog, with the numbers of a pending attempt whose answer can be
   // missing.
@@ -61,5 +63,7 @@ struct ReuseEvidence {
 };
 
 Reuse decide_reuse(const ReuseEvidence& evidence);
+// For `evidence` that gives kSameCall. True if a second call in progress could have the same messages.
+bool may_be_concurrent_call(const ReuseEvidence& evidence);
 
 }  // namespace callcap

@@ -28,10 +28,17 @@ void add_keep_and_delete_commands(CommandLine& command_line) {
   add_call_id_argument(erase, *call_id);
   auto includes_kept = std::make_shared<bool>(false);
   erase.add_flag("--include-kept", *includes_kept, "Erase the call even if it is kept");
-  set_client_action(command_line, erase, [call_id, includes_kept](const ApiClient& client) {
-    return send_modification(
-        client, "DELETE", make_call_target(*call_id, "", {{"include_kept", fmt::to_string(*includes_kept)}}));
-  });
+  auto includes_other_call = std::make_shared<bool>(false);
+  erase.add_flag("--include-other-call", *includes_other_call,
+                 "Erase the call even if it may include another with the same identifiers");
+  set_client_action(command_line, erase,
+                    [call_id, includes_kept, includes_other_call](const ApiClient& client) {
+                      return send_modification(
+                          client, "DELETE",
+                          make_call_target(*call_id, "",
+                                           {{"include_kept", fmt::to_string(*includes_kept)},
+                                            {"include_other_call", fmt::to_string(*includes_other_call)}}));
+                    });
 }
 
 void print_tokens(const Json& body) {

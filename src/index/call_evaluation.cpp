@@ -450,12 +450,15 @@ std::optional<EvaluatedCall> evaluate_row(const RowSet& legs, const std::string&
 std::vector<EvaluatedCall> erase_hidden_records(std::span<const pb::Record* const> records,
                                                 Timestamp complete_until) {
   const Deletions deletions(records);
-  std::map<LegId, RangeSet> ranges_by_leg;
+  // By leg, and by DeletionRecord.only_node.
+  std::map<LegId, std::map<std::optional<std::string>, RangeSet>> ranges_by_leg;
   std::set<LegId> awaiting_legs;
   for (const pb::Record* record : records) {
     const std::optional<TimeRange> range = deletions.find_erasure_range(*record);
     if (!range) continue;
-    RangeSet& ranges = ranges_by_leg[from_proto(record->leg())];
+    RangeSet& ranges =
+        ranges_by_leg[from_proto(record->leg())]
+                     [deletions.needs_node_tombstone(*record) ? std::optional(record->node()) : std::nullopt];
     if (range->end <= complete_until) {
       ranges.add_range(*range);
     } else {
@@ -463,16 +466,15 @@ std::vector<EvaluatedCall> erase_hidden_records(std::span<const pb::Record* cons
     }
   }
   std::vector<EvaluatedCall> results;
-  for (const auto& [leg, ranges] : ranges_by_leg) {
+  for (const auto& [leg, ranges_by_node] : ranges_by_leg) {
     EvaluatedCall& result =
         results.emplace_back(EvaluatedCall{.legs = {{leg, {0, kMaxTimestamp}}},
                                            .shards = get_leg_shard(leg),
                                            .is_deleted = true,
                                            .awaits_erasure = awaiting_legs.contains(leg)});
-    for (const TimeRange& range : ranges.get_ranges()) {
-      pb::Record tombstone = make_record(leg, "", range.start);
-      tombstone.mutable_deletion()->set_end(range.end);
-      result.required_writes.push_back(make_record_row(std::move(tombstone)));
+    for (const auto& [node, ranges] : ranges_by_node) {
+      for (const TimeRange& range : ranges.get_ranges())
+        result.required_writes.push_back(make_record_row(make_tombstone(leg, range, node)));
     }
   }
   return results;
@@ -553,8 +555,8 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
     if (is_expired) expire_unkept_fragments(call, arena);
     expire_restored_fragments(call, arena);
     for (const CallLeg& leg : call.legs)
-      result.legs.push_back(
-          {leg.id, leg.scope, leg.start, leg.parent, leg.is_start_missed(), leg.find_history()});
+      result.legs.push_back({leg.id, leg.scope, leg.start, leg.parent, leg.is_start_missed(),
+                             leg.find_history(), leg.exceptions});
     result.search_leg_index = find_search_leg_index(call);
     if (result.status.ok() && call.deletion_end != 0) {
       finish_deletion(call, coverage.complete_until, result);

@@ -98,7 +98,8 @@ class QuorumIndexClient : public IndexClient {
     CO_RETURN_IF_ERROR(rows.failures.error);
     co_return std::ranges::any_of(
         select_records(rows.rows[keys[0]].values, {pb::Record::kDeletion}), [&](const pb::Record& record) {
-          return TimeRange{record.time(), record.deletion().end()}.contains(id.start);
+          return !record.deletion().has_only_node() &&
+                 TimeRange{record.time(), record.deletion().end()}.contains(id.start);
         });
   }
 

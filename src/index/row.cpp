@@ -39,16 +39,26 @@ std::string join_values(const std::vector<std::string_view>& values) {
 
 std::string merge_records(std::vector<std::string_view> values) {
   RangeSet deleted;
+  std::vector<pb::Record> partial_tombstones;  // They apply to only some nodes.
   for (const std::string_view value : values) {
     if (read_record_header(value).fact != pb::Record::kDeletion) continue;
     const auto record = parse_message<pb::Record>(value);
-    deleted.add_range({record.time(), record.deletion().end()});
+    if (applies_to_all_nodes(record.deletion())) {
+      deleted.add_range({record.time(), record.deletion().end()});
+    } else {
+      partial_tombstones.push_back(record);
+    }
   }
-  if (!deleted.is_empty()) {
+  if (!deleted.is_empty() || !partial_tombstones.empty()) {
     std::erase_if(values, [&](std::string_view value) {
       const auto record = parse_message<pb::Record>(value);
       const Timestamp time = get_scope_time(record);
-      return !record.has_deletion() && deleted.contains_range({time, time + 1});
+      const auto erases_record = [&](const pb::Record& tombstone) {
+        return TimeRange{tombstone.time(), tombstone.deletion().end()}.contains(time) &&
+               applies_to_node(tombstone.deletion(), record.node());
+      };
+      return !record.has_deletion() && (deleted.contains_range({time, time + 1}) ||
+                                        std::ranges::any_of(partial_tombstones, erases_record));
     });
   }
   sort_values(values);

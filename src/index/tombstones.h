@@ -12,7 +12,12 @@ struct LegScope {
   std::optional<LegId> parent;
   bool is_start_missed = false;
   DialogHistory history;
+  NodeScopeExceptions exceptions;
 };
+
+// Returns a record that erases `range` of `leg`, on `only_node` or on all nodes.
+pb::Record make_tombstone(const LegId& leg, TimeRange range,
+                          const std::optional<std::string>& only_node = {});
 
 // Returns the records that erase the call of `legs` up to `end`. Each names its leg's parent and children, so
 // that a reader of any one of them can finish the deletion. `has_root` is false if `legs` may be only a

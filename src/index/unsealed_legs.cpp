@@ -61,8 +61,9 @@ void UnsealedLegs::apply_row(const RowView& row, Timestamp now, google::protobuf
         track_kept_leg(id, header.time, now);
         break;
       case pb::Record::kDeletion: {
-        const Timestamp end = parse_message<pb::Record>(value).deletion().end();
-        finished.add_range({header.time, end});
+        const pb::DeletionRecord& deletion = parse_record(value, arena).deletion();
+        const Timestamp end = deletion.end();
+        if (!deletion.has_only_node()) finished.add_range({header.time, end});
         if (const auto leg = legs_.find(id); leg != legs_.end() && leg->second.last_record_time >= end)
           leg->second.may_await_erasure = true;
         break;

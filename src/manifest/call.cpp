@@ -120,11 +120,13 @@ class LegForest {
     auto operator<=>(const Edge&) const = default;
   };
 
-  std::optional<size_t> find_leg(const LegId& id, Timestamp time) const {
-    const auto leg = std::ranges::upper_bound(legs_, std::pair(id, time), {}, [](const CallLeg& entry) {
+  std::optional<size_t> find_leg(const LegId& id, const pb::Record& record) const {
+    auto leg = std::ranges::upper_bound(legs_, std::pair(id, record.time()), {}, [](const CallLeg& entry) {
       return std::pair(entry.id, entry.scope.end);
     });
-    if (leg == legs_.end() || leg->id != id || time < leg->scope.start) return std::nullopt;
+    if (leg == legs_.end() || leg->id != id || record.time() < leg->scope.start) return std::nullopt;
+    while (leg->exceptions.excluded_nodes.contains(record.node()) && leg != legs_.begin() && leg[-1].id == id)
+      --leg;
     return leg - legs_.begin();
   }
 
@@ -135,7 +137,7 @@ class LegForest {
       return record->has_link() && may_join_legs(record->link()) &&
              from_proto(record->link().other()) == parent;
     });
-    return find_leg(parent, link == leg.records.end() ? seal.time() : (*link)->time());
+    return find_leg(parent, link == leg.records.end() ? seal : **link);
   }
 
   void add_edges(size_t index, const pb::Record& record) {
@@ -146,7 +148,7 @@ class LegForest {
     }
     const pb::LinkRecord& link = record.link();
     if (!record.has_link() || !may_join_legs(link)) return;
-    const std::optional<size_t> other = find_leg(from_proto(link.other()), record.time());
+    const std::optional<size_t> other = find_leg(from_proto(link.other()), record);
     if (!other) return;
     if (legs_[*other].call_id.empty()) legs_[*other].call_id = link.other_call_id();
     Edge& edge = edges_.emplace_back(Edge{true, record.time(), index, *other, link.evidence()});

@@ -12,6 +12,12 @@ namespace callcap {
 // A record can precede the start of its leg by the clock error between two nodes.
 inline constexpr Duration kScopeMargin = 100 * kMillisecond;
 
+// The nodes on which a leg overlaps another use of its LegId. See node_scopes.h.
+struct NodeScopeExceptions {
+  std::map<std::string, Timestamp> scope_ends;  // The leg has their records beyond its scope, until then.
+  std::set<std::string> excluded_nodes;         // An earlier leg has their records in its scope.
+};
+
 // One use of a LegId. A LegId that was reused gives several legs, with disjoint scopes.
 struct CallLeg {
   LegId id;
@@ -26,7 +32,9 @@ struct CallLeg {
   std::optional<Timestamp> undecided_start;
   bool has_undecided_successor = false;
   bool may_continue_deleted_call = false;
+  bool may_include_other_call = false;  // As in LegRecord, for the join of its states.
   bool shares_dialog = false;  // An adjacent call has both tags, so a late request can be in the wrong one.
+  NodeScopeExceptions exceptions;
 
   // True if no node saw the first INVITE.
   bool is_start_missed() const;

@@ -160,7 +160,8 @@ Deletions::Deletions(std::span<const pb::Record* const> records) {
                                   deletion.end(),
                                   deletion.is_root(),
                                   deletion.is_start_missed(),
-                                  read_dialog_history(deletion)});
+                                  read_dialog_history(deletion),
+                                  &deletion});
     for (const pb::DeletionRecord::LinkedLeg& leg : deletion.linked_legs()) {
       Timestamp& end = named_legs_[{from_proto(leg.id()), leg.start()}];
       end = std::max(end, leg.deletion_end());
@@ -179,7 +180,9 @@ Deletions::Deletions(std::span<const pb::Record* const> records) {
       TimeRange& range = entry->second.hidden_range;
       const Timestamp previous_end = entry->second.erased_until;
       const bool is_reversed = from_proto(record->leg()) != leg;
-      if (start >= range.start && starts_call(*record, is_reversed, previous_end, entry->second.history) &&
+      // The tombstone of one node spans the starts of the calls on other nodes.
+      if (start >= (entry->second.fact->has_only_node() ? previous_end : range.start) &&
+          starts_call(*record, is_reversed, previous_end, entry->second.history) &&
           !is_joined_by_other_node(entry->second.history, *record, leg, records))
         range.end = std::min(range.end, find_first_record_time(*record, previous_end) - kScopeMargin);
     }
@@ -188,14 +191,16 @@ Deletions::Deletions(std::span<const pb::Record* const> records) {
   for (const auto& [leg, record] : find_reversed_starts(records)) limit_hidden_ranges(leg, record);
 }
 
-const Deletions::Tombstone* Deletions::find_tombstone(const LegId& leg, Timestamp time) const {
+const Deletions::Tombstone* Deletions::find_tombstone(const LegId& leg, Timestamp time,
+                                                      std::string_view node) const {
   // The latest call's first tombstone. The others only extend it.
   const auto get_rank = [](const Tombstone& tombstone) {
     return std::tuple(tombstone.hidden_range.start, tombstone.is_root, -tombstone.erased_until);
   };
   const Tombstone* result = nullptr;
   for (auto [entry, last] = tombstones_.equal_range(leg); entry != last; ++entry) {
-    if (entry->second.hidden_range.contains(time) && (!result || get_rank(entry->second) > get_rank(*result)))
+    if (entry->second.hidden_range.contains(time) && applies_to_node(*entry->second.fact, node) &&
+        (!result || get_rank(entry->second) > get_rank(*result)))
       result = &entry->second;
   }
   return result;
@@ -204,18 +209,25 @@ const Deletions::Tombstone* Deletions::find_tombstone(const LegId& leg, Timestam
 std::optional<TimeRange> Deletions::find_erasure_range(const pb::Record& record) const {
   if (tombstones_.empty() || record.has_deletion() || record.has_withheld()) return std::nullopt;
   const Timestamp time = get_scope_time(record);
-  const Tombstone* tombstone = find_tombstone(from_proto(record.leg()), time);
+  const Tombstone* tombstone = find_tombstone(from_proto(record.leg()), time, record.node());
   return tombstone ? std::optional(TimeRange{tombstone->hidden_range.start, time + 1}) : std::nullopt;
 }
 
 bool Deletions::hides_record(const pb::Record& record) const {
   return !tombstones_.empty() &&
-         (record.has_deletion() || find_tombstone(from_proto(record.leg()), get_scope_time(record)));
+         (record.has_deletion() ||
+          find_tombstone(from_proto(record.leg()), get_scope_time(record), record.node()));
+}
+
+bool Deletions::needs_node_tombstone(const pb::Record& record) const {
+  return !applies_to_all_nodes(
+      *find_tombstone(from_proto(record.leg()), get_scope_time(record), record.node())->fact);
 }
 
 void Deletions::limit_scope(CallLeg& leg) const {
   for (auto [entry, last] = tombstones_.equal_range(leg.id); entry != last; ++entry) {
     const Tombstone& tombstone = entry->second;
+    if (tombstone.fact->has_only_node()) continue;
     if (tombstone.hidden_range.start > leg.start) {
       leg.scope.end = std::min(leg.scope.end, tombstone.hidden_range.start);
     } else if (tombstone.hidden_range.end <= leg.start) {
@@ -251,6 +263,10 @@ void Deletions::mark_call(Call& call) const {
     if (const auto named = named_legs_.find({leg.id, leg.start}); named != named_legs_.end())
       call.deletion_end = std::max(call.deletion_end, named->second);
     for (auto [entry, last] = tombstones_.equal_range(leg.id); entry != last; ++entry) {
+      const auto is_excluded = [&](const pb::Record* state) {
+        return !applies_to_node(*entry->second.fact, state->node());
+      };
+      if (entry->second.fact->has_only_node() || std::ranges::any_of(leg.states, is_excluded)) continue;
       const Timestamp start = entry->second.hidden_range.start;
       if (was_in_progress_at(leg, start + kDeletionMargin) ||
           (entry->second.is_start_missed && is_open_until(leg, start) &&
@@ -259,7 +275,8 @@ void Deletions::mark_call(Call& call) const {
     }
   }
   for (const pb::Record* record : call.get_records(pb::Record::kLink)) {
-    const Tombstone* tombstone = find_tombstone(from_proto(record->link().other()), record->time());
+    const Tombstone* tombstone =
+        find_tombstone(from_proto(record->link().other()), record->time(), record->node());
     if (!tombstone || !may_join_legs(record->link()) || precedes_invite(call, *record)) continue;
     call.has_deleted_leg = true;
     if (!joins_whole_call(call, *record, tombstone->is_root && record->time() < tombstone->erased_until))

@@ -28,6 +28,8 @@ class Deletions {
   void mark_call(Call& call) const;
   // If `record` is hidden, returns the range of a tombstone that erases it too.
   std::optional<TimeRange> find_erasure_range(const pb::Record& record) const;
+  // True if the hidden `record` overlaps a call on other nodes, so its tombstone must name its node.
+  bool needs_node_tombstone(const pb::Record& record) const;
 
  private:
   struct Tombstone {
@@ -36,11 +38,12 @@ class Deletions {
     bool is_root = false;
     bool is_start_missed = false;
     DialogHistory history;
+    const pb::DeletionRecord* fact = nullptr;
   };
 
   // True if `leg` directly follows a tombstone with the LegId `id`, and may be a part of its call.
   bool may_continue_deleted_call(const CallLeg& leg, const LegId& id) const;
-  const Tombstone* find_tombstone(const LegId& leg, Timestamp time) const;
+  const Tombstone* find_tombstone(const LegId& leg, Timestamp time, std::string_view node = "") const;
 
   std::multimap<LegId, Tombstone> tombstones_;
   // The legs and starts in DeletionRecord.linked_legs, with the end of the tombstone that names them.

@@ -7,6 +7,7 @@
 #include "manifest/gap_list.h"
 #include "manifest/hidden_signaling.h"
 #include "manifest/hidden_traffic.h"
+#include "manifest/merged_calls.h"
 #include "manifest/standby_nodes.h"
 #include "manifest/takeovers.h"
 #include "manifest/timeouts.h"
@@ -502,9 +503,8 @@ class GapFinder {
     const bool may_continue = end_.is_open || may_hide_cause || (!is_answered && outage_end > end_.time);
     // The missed signaling may be what links a leg that started before the outage.
     const bool may_hide_link = may_forward && (!is_answered || outage_start <= call_.find_answer_time());
-    add_hidden_range(
-        node, {may_hide_link ? window_.start : outage_start, get_hidden_end(may_continue)},
-        is_answered ? ", or its end and the setup of another call with the same Call-ID and tags" : "");
+    add_hidden_range(node, {may_hide_link ? window_.start : outage_start, get_hidden_end(may_continue)},
+                     is_answered ? kHiddenRedialMessage : "");
   }
 
   // A node that missed the offer cannot recognize the early media that it sends without SDP.

@@ -4,6 +4,7 @@
 
 #include "call_model/session.h"
 #include "manifest/legacy_reuse.h"
+#include "manifest/node_scopes.h"
 #include "manifest/timeouts.h"
 #include "records/conversions.h"
 
@@ -14,6 +15,7 @@ namespace {
 constexpr Duration kMaxRequestDelay = 32 * kSecond;
 // From an offer to the INVITE with its result.
 constexpr Duration kMaxOfferLead = kSecond;
+constexpr size_t kMaxConcurrentCallCount = 1024;
 
 // Decides whether the first of `later_starts` belongs to another call than the shed one with `refusals`.
 // The end of a shed call is not published, but each node starts a call only once.
@@ -60,6 +62,25 @@ std::vector<Instance> list_first_instances(std::span<const LegStart> starts) {
       instances.push_back(std::move(instance));
   }
   return instances;
+}
+
+// Returns the index of the call in `calls` that has identifiers of the first of `later`, and which an
+// intervening call on other nodes has not ended.
+std::optional<size_t> find_concurrent_call(std::span<const std::vector<Instance>> calls,
+                                           std::span<const Instance> later) {
+  for (size_t index = calls.size();
+       index-- > calls.size() - std::min(calls.size(), kMaxConcurrentCallCount);) {
+    const auto has_identifier = [&](const Instance& instance) {
+      return have_common_transaction(instance, later.front()) || have_common_dialog(instance, later.front());
+    };
+    if (std::ranges::any_of(calls[index], has_identifier)) {
+      return index + 1 < calls.size() && decide_reuse(calls[index], later) == Reuse::kSameCall
+                 ? std::optional(index)
+                 : std::nullopt;
+    }
+    if (std::ranges::count(calls[index], later.front().node, &Instance::node) != 0) break;
+  }
+  return std::nullopt;
 }
 
 // What the children of a call without an end show about the next instance, whose INVITE was missed.
@@ -213,17 +234,32 @@ void split_legs(RecordSpan records, const ReversedStarts& reversed_starts, const
   const LegId id = from_proto(records.front()->leg());
   legs.push_back({.id = id, .start = records.front()->time()});
   const std::vector<LegStart> starts = list_leg_starts(records, reversed_starts);
-  std::vector<LegStart> refusals;  // Of the last leg, as are `instances` and `reversed_states`.
-  std::vector<Instance> instances;
+  std::vector<std::vector<Instance>> instances_by_leg(1);
+  std::vector<LegStart> refusals;  // Of the last leg, as are `reversed_states`.
   std::vector<const pb::Record*> reversed_states;
   std::set<Timestamp> missed_boundaries;  // The starts of the scopes of the legs without an INVITE.
   for (auto start = starts.begin(); start != starts.end(); ++start) {
     const pb::Record* record = start->record;
     const pb::LegRecord& state = record->leg_state();
     const std::span later_starts(start, starts.end());
-    Reuse reuse = state.is_instance() && !instances.empty()
-                      ? decide_reuse(instances, list_first_instances(later_starts))
-                      : decide_for_earlier_release(legs.back(), reversed_states, later_starts);
+    const std::vector<Instance>& instances = instances_by_leg.back();
+    const bool compares_instances = state.is_instance() && !instances.empty();
+    const std::vector<Instance> later =
+        compares_instances ? list_first_instances(later_starts) : std::vector<Instance>();
+    if (const auto index = compares_instances && !start->is_reversed
+                               ? find_concurrent_call(instances_by_leg, later)
+                               : std::nullopt) {
+      instances_by_leg[*index].push_back(later.front());
+      legs[first_index + *index].states.push_back(record);
+      continue;
+    }
+    Reuse reuse = compares_instances ? decide_reuse(instances, later)
+                                     : decide_for_earlier_release(legs.back(), reversed_states, later_starts);
+    if (compares_instances && reuse == Reuse::kSameCall) {
+      legs.back().may_include_other_call |= std::ranges::all_of(later, [&](const Instance& instance) {
+        return may_be_concurrent_call(collect_reuse_evidence(instances, instance));
+      });
+    }
     const auto has_ended = [&](const pb::Record* session) {
       return session->leg_state().end() != 0 && session->leg_state().end() < start->time - kMaxFailoverDelay;
     };
@@ -244,11 +280,11 @@ void split_legs(RecordSpan records, const ReversedStarts& reversed_starts, const
       legs.push_back({.id = id, .start = start->time, .scope = {boundary, kMaxTimestamp}});
       if (reuse == Reuse::kUndecided) mark_undecided(legs.end()[-2], legs.back());
       refusals.clear();
-      instances.clear();
+      instances_by_leg.emplace_back();
       reversed_states.clear();
       if (state.is_start_missed()) missed_boundaries.insert(boundary);
     }
-    if (has_sip(state)) instances.push_back(read_instance(*record, start->is_reversed));
+    if (has_sip(state)) instances_by_leg.back().push_back(read_instance(*record, start->is_reversed));
     if (start->is_reversed) {
       reversed_states.push_back(record);
       continue;
@@ -263,8 +299,8 @@ void split_legs(RecordSpan records, const ReversedStarts& reversed_starts, const
     leg.call_id = state.call_id();
   }
   const auto find_leg = [&](const pb::Record* record) {
-    return std::ranges::upper_bound(legs.begin() + first_index, legs.end() - 1, get_scope_time(*record), {},
-                                    [](const CallLeg& entry) { return entry.scope.end; });
+    return legs.begin() + first_index +
+           find_scope_index(std::span(legs).subspan(first_index), record->time());
   };
   const auto precedes_missed_start = [&](const CallLeg& leg) {
     return missed_boundaries.contains(leg.scope.end);
@@ -309,15 +345,13 @@ void split_legs(RecordSpan records, const ReversedStarts& reversed_starts, const
   }
   for (size_t index = first_index; index + 1 < legs.size(); ++index)
     mark_repeated_dialog(legs[index], legs[index + 1]);
-  for (const pb::Record* record : records) {
-    CallLeg& leg = *find_leg(record);
+  assign_records(records, std::span(legs).subspan(first_index));
+  for (CallLeg& leg : std::span(legs).subspan(first_index)) {
     // A shed leg has no LegRecord, and a gap can precede its start.
-    if (leg.states.empty() && record->has_shed() && std::ranges::none_of(leg.records, &pb::Record::has_shed))
-      leg.start = record->time();
-    leg.records.push_back(record);
-    if (leg.call_id.empty()) {
-      leg.call_id = record->has_shed() ? record->shed().call_id() : record->expectation().call_id();
-    }
+    const auto refusal = std::ranges::find_if(leg.records, &pb::Record::has_shed);
+    if (leg.states.empty() && refusal != leg.records.end()) leg.start = (*refusal)->time();
+    for (auto record = leg.records.begin(); record != leg.records.end() && leg.call_id.empty(); ++record)
+      leg.call_id = (*record)->has_shed() ? (*record)->shed().call_id() : (*record)->expectation().call_id();
   }
 }
 

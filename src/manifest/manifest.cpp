@@ -8,6 +8,7 @@
 #include "manifest/gaps.h"
 #include "manifest/hidden_traffic.h"
 #include "manifest/manifest_id.h"
+#include "manifest/merged_calls.h"
 #include "manifest/merged_leg.h"
 #include "manifest/timeouts.h"
 #include "manifest/uncertain_tail.h"
@@ -327,6 +328,7 @@ pb::Manifest build_sealed_manifest(const Call& call, const CallEnd& end, const C
   manifest.set_end_reason(end.reason);
   manifest.set_is_end_confirmed(is_end_confirmed(call, end, !gaps.empty()));
   for (pb::ManifestGap& gap : gaps) *manifest.add_gaps() = std::move(gap);
+  manifest.set_may_include_other_call(may_include_other_call(call, manifest, end.time));
   add_shared_ssrcs(call, manifest);
   add_streams(call, manifest);
   add_events(call, manifest);
@@ -370,6 +372,7 @@ pb::Manifest build_manifest(const Call& call, const CallEnd& end, const Coverage
   } else {
     for (pb::ManifestGap& gap : find_provisional_gaps(call, end, coverage, now))
       *manifest.add_gaps() = std::move(gap);
+    manifest.set_may_include_other_call(may_include_other_call(call, manifest, end.time));
     add_fragments(call, manifest);
   }
   return manifest;

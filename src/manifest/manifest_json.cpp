@@ -198,6 +198,7 @@ Json make_manifest_json(const pb::Manifest& manifest) {
   json["end_reason"] = manifest.end_reason();
   json["is_end_confirmed"] = manifest.is_end_confirmed();
   json["sealed_at"] = make_time_json(manifest.sealed_at());
+  json["may_include_other_call"] = manifest.may_include_other_call();
   json["is_kept"] = manifest.is_kept();
   json["packet_count"] = manifest.packet_count();
   json["gaps"] = make_array_json(manifest.gaps(), make_gap_json);

@@ -114,6 +114,11 @@ bool is_other_call(const DialogHistory& previous, const pb::LegRecord& state, st
          (state.answered_at() != 0 || state.signaling_loss_end() > previous.end);
 }
 
+bool applies_to_node(const pb::DeletionRecord& deletion, std::string_view node) {
+  return deletion.has_only_node() ? deletion.only_node() == node
+                                  : std::ranges::count(deletion.excluded_nodes(), node) == 0;
+}
+
 DialogHistory read_dialog_history(const pb::DeletionRecord& deletion) {
   return {.last_time = deletion.last_state_time(),
           .answer_time = deletion.answer_time() != 0 ? deletion.answer_time() : deletion.dialog_end(),

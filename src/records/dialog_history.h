@@ -50,6 +50,12 @@ Timestamp find_dialog_start(const pb::LegRecord& state);
 // without LegRecord.is_instance, and must not change, so that their calls keep their packets.
 bool is_other_call(const DialogHistory& previous, const pb::LegRecord& state, std::string_view node);
 
+// False if `deletion` erases no record of `node`, which is empty for the records that the index writes.
+bool applies_to_node(const pb::DeletionRecord& deletion, std::string_view node);
+inline bool applies_to_all_nodes(const pb::DeletionRecord& deletion) {
+  return !deletion.has_only_node() && deletion.excluded_nodes().empty();
+}
+
 DialogHistory read_dialog_history(const pb::DeletionRecord& deletion);
 void write_dialog_history(const DialogHistory& history, pb::DeletionRecord& deletion);
 

@@ -64,6 +64,7 @@ void adopt_dialogs(TrackerState& state, Leg& leg, PreviousCall& previous, uint64
     adopt_dialog(negotiation.tag_hash);
     leg.add_negotiation(std::move(negotiation));
   }
+  leg.may_include_other_call = true;
   previous.open_state.clear();
   previous.caller_host = kNoNode;
   update_end(state, leg);

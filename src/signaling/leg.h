@@ -466,7 +466,8 @@ struct Leg : LegParties,
   bool is_started_by_offer = false;  // `start` is the time of a relay offer without a callee tag.
   // Maintained by leg_history.h.
   FirstMessage first_message;
-  bool has_accepted_request = false;  // As in pb::LegRecord.
+  bool has_accepted_request = false;    // As in pb::LegRecord.
+  bool may_include_other_call = false;  // As in pb::LegRecord.
   absl::InlinedVector<uint32_t, 4> callee_tag_hashes;
   absl::InlinedVector<uint64_t, 4> transaction_keys;
 
@@ -492,7 +493,7 @@ struct Leg : LegParties,
             is_originated, is_transit, is_start_missed, is_setup_divided, sip_addresses, previous_calls,
             first_tag_hash, has_accepted_request, subscription_end, is_off_route, route_node, route_hop,
             caller_node, copy_evidence, received_route_hash, has_missed_invite, first_message,
-            callee_tag_hashes, transaction_keys, is_started_by_offer);
+            callee_tag_hashes, transaction_keys, is_started_by_offer, may_include_other_call);
   }
 };
 

@@ -115,6 +115,7 @@ void record_identifiers(TrackerState& state, Leg& leg, const SipEvent& event) {
 
 void publish_identifiers(const TrackerState& state, const Leg& leg, pb::LegRecord& record) {
   record.set_is_instance(leg.has_sip);
+  record.set_may_include_other_call(leg.may_include_other_call);
   record.set_first_tag_hash(leg.first_tag_hash);
   record.mutable_dialog_tag_hashes()->Assign(leg.callee_tag_hashes.begin(), leg.callee_tag_hashes.end());
   record.mutable_transaction_keys()->Assign(leg.transaction_keys.begin(), leg.transaction_keys.end());

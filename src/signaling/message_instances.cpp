@@ -104,9 +104,7 @@ HostId find_continuing_caller(const Leg& leg, const ReuseEvidence& evidence, con
       leg.get_attempts().empty())
     return kNoNode;
   const HostId host = leg.get_attempts().front().source_host;
-  const bool has_common_party =
-      host == hop.source.host || evidence.numbers != ReuseEvidence::Numbers::kBothDifferent;
-  return has_common_party ? host : kNoNode;
+  return host == hop.source.host || evidence.fits_fork ? host : kNoNode;
 }
 
 }  // namespace
@@ -126,7 +124,10 @@ Leg& select_call_of_message(TrackerState& state, Leg& leg, const SipMessage& mes
       (precedes_known_message(leg, hop) || is_sent_for_parent(state, leg, hop) ||
        is_sent_for_open_side(state, leg, hop)))
     evidence.sender = ReuseEvidence::Sender::kOpenAttempt;
-  if (decide_reuse(evidence) == Reuse::kSameCall) return leg;
+  if (decide_reuse(evidence) == Reuse::kSameCall) {
+    leg.may_include_other_call |= may_be_concurrent_call(evidence);
+    return leg;
+  }
   // The caller has abandoned a transaction that it starts again.
   if (evidence.transaction == Identifier::kReused && leg.get_answer_time() == 0 && leg.get_end() == 0) {
     leg.set_end(leg.last_signaling_time);

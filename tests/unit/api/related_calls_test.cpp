@@ -95,6 +95,20 @@ TEST_F(RelatedCallsTest, DeletionStatesThatACallWithoutAnEndCanContinue) {
   EXPECT_EQ(request_json("/v1/calls/call2", 200, "DELETE")["may_have_later_part"], false);
 }
 
+TEST_F(RelatedCallsTest, DeletionStatesThatAnUnsealedCallCanContinue) {
+  index.calls[0].set_state(pb::Manifest::NOT_YET_SEALED);
+  index.calls[0].set_end_reason("bye");
+  EXPECT_EQ(request_json("/v1/calls/call1", 200, "DELETE")["may_have_later_part"], true);
+}
+
+TEST_F(RelatedCallsTest, DeletionOfWhatMayBeTwoCallsNeedsAParameter) {
+  index.calls[0].set_may_include_other_call(true);
+  EXPECT_EQ(request_json("/v1/calls/call1", 409, "DELETE")["error"], "call_may_include_other_call");
+  EXPECT_EQ(request_json("/v1/calls/call1")["may_include_other_call"], true);
+  request_json("/v1/calls/call1?include_other_call=true", 200, "DELETE");
+  request_json("/v1/calls/call1", 404);
+}
+
 TEST_F(RelatedCallsTest, UnsealedRelatedCallNeedsAProvisionalFile) {
   add_numbered_call(2, "b", 2);
   relate_call("b", 2);

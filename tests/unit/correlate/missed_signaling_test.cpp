@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <random>
 
+#include "manifest/merged_calls.h"
 #include "unit/correlate/outage_run.h"
 
 // Two consecutive calls with one Call-ID and From tag, and an outage over each range of their SIP messages.
@@ -205,21 +205,33 @@ TEST(MissedSignalingTest, RemovingAnyMessagesMergesNoCalls) {
   }
 }
 
-// docs/known-issues.md describes these known issues.
-TEST(MissedSignalingTest, KnownIssueOutageHidesAByeAndTheSetupOfACallWithBothTags) {
-  OutageRun run({send_call_with_constant_tag, send_call_with_constant_tag, 5});
-  const Steps steps = run.get_script().get_steps();
-  const auto violations = run.find_violations(find_step(steps, "first:BYE"), find_step(steps, "second:ACK"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(violations, IsEmpty()), "foreign");
-}
-
 // One call that spans the outage has the same messages.
-TEST(MissedSignalingTest, GapStatesThatAnOutageCanHideAByeAndTheSetupOfACallWithBothTags) {
+TEST(MissedSignalingTest, ManifestStatesThatAnOutageCanHideAByeAndTheSetupOfACallWithBothTags) {
   for (const bool loses_state : {false, true}) {
     OutageRun run({send_call_with_constant_tag, send_call_with_constant_tag, 5, {}, kProxy, loses_state});
     const Steps steps = run.get_script().get_steps();
     EXPECT_THAT(run.find_violations(find_step(steps, "first:BYE"), find_step(steps, "second:ACK")),
-                ::testing::Each(::testing::AnyOf("foreign", "erased")));
+                ::testing::ElementsAre("foreign"));
+  }
+}
+
+TEST(MissedSignalingTest, MediaThatSpansAnOutageShowsOneCall) {
+  for (const bool has_continuous_media : {false, true}) {
+    pb::Record state;
+    state.mutable_leg_state()->set_answered_at(kDay);
+    std::array<pb::Record, 2> streams;
+    callcap::Call call{{{.records = {&state, &streams[0], &streams[1]}}}};
+    for (const uint32_t ssrc : {0, 1}) {
+      pb::StreamRecord& stream = *streams[ssrc].mutable_stream();
+      stream.set_protocol("rtp");
+      stream.set_ssrc(ssrc);
+      stream.mutable_range()->set_start(kDay);
+      stream.mutable_range()->set_end(kDay + (has_continuous_media || ssrc == 0 ? kMinute : 20 * kSecond));
+    }
+    pb::Manifest manifest;
+    manifest.add_gaps()->set_message(kHiddenRedialMessage);
+    manifest.mutable_gaps(0)->mutable_range()->set_start(kDay + 10 * kSecond);
+    EXPECT_EQ(may_include_other_call(call, manifest, kDay + kMinute), !has_continuous_media);
   }
 }
 

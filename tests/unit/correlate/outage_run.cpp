@@ -3,6 +3,7 @@
 #include "index/tombstones.h"
 #include "manifest/deletions.h"
 #include "manifest/gaps.h"
+#include "manifest/manifest.h"
 #include "records/conversions.h"
 
 namespace callcap::testing {
@@ -132,12 +133,14 @@ void OutageRun::check_calls() {
     std::set<std::string> call_owners;
     for (const PacketKey& packet : packets) call_owners.insert(owners_.at(packet));
     const CallEnd end = find_call_end(call, coverage);
+    const pb::Manifest manifest = build_manifest(call, end, coverage, end.time + kMinute, end.time + kMinute);
     const std::vector<pb::ManifestGap> gaps = find_live_gaps(call, end, coverage);
     const auto states_doubt = [](const pb::ManifestGap& gap) {
       return gap.message().find("another call with the same Call-ID and tags") != std::string::npos;
     };
     if (call_owners.size() > 1) violations_.insert("foreign");
-    if (call_owners.size() > 1 && std::ranges::none_of(gaps, states_doubt))
+    if (call_owners.size() > 1 &&
+        (std::ranges::none_of(gaps, states_doubt) || !manifest.may_include_other_call()))
       violations_.insert("unstated_merge");
     if (call_owners.size() != 1) continue;
     const std::string& owner = *call_owners.begin();
@@ -165,7 +168,8 @@ void OutageRun::check_deletion() {
   for (const callcap::Call& call : assemble_calls(known)) {
     std::vector<LegScope> legs;
     for (const CallLeg& leg : call.legs)
-      legs.push_back({leg.id, leg.scope, leg.start, leg.parent, leg.is_start_missed(), leg.find_history()});
+      legs.push_back({leg.id, leg.scope, leg.start, leg.parent, leg.is_start_missed(), leg.find_history(),
+                      leg.exceptions});
     std::ranges::move(make_tombstones(legs, call.find_record_range().start, find_deletion_end(call)),
                       std::back_inserter(tombstones));
   }
@@ -174,6 +178,7 @@ void OutageRun::check_deletion() {
   for (const pb::Record& tombstone : tombstones) {
     std::erase_if(remaining, [&](const pb::Record* record) {
       return from_proto(record->leg()) == from_proto(tombstone.leg()) &&
+             applies_to_node(tombstone.deletion(), record->node()) &&
              TimeRange{tombstone.time(), tombstone.deletion().end()}.contains(get_scope_time(*record));
     });
     remaining.push_back(&tombstone);

@@ -122,6 +122,36 @@ TEST_F(InstanceDeletionTest, EarlierCallWithoutAnEndIsErasedOnlyIfItHasTheDelete
   }
 }
 
+TEST_F(InstanceDeletionTest, CallSurvivesOneThatOverlapsItOnAnotherNode) {
+  for (const size_t deleted_index : {0, 1}) {
+    const std::string call_id = std::to_string(deleted_index);
+    const TestLeg outer = make_leg(call_id);
+    cluster->run_for(kMinute);
+    const TestLeg inner = make_leg(call_id);
+    cluster->run_for(kMinute);
+    const auto publish_call = [&](const TestLeg& leg, const std::string& node, Duration duration,
+                                  uint32_t key) {
+      get_publisher(node).publish_record(
+          make_instance(leg.make_state(node, leg.start + kSecond, leg.start + duration), key,
+                        make_transaction_key(key, key)));
+      pb::Record event = make_record(leg.id, node, inner.start + 10 * kSecond);
+      event.mutable_event()->set_kind(node);
+      get_publisher(node).publish_record(event);
+    };
+    publish_call(outer, "proxy", 100 * kSecond, 1);
+    publish_call(inner, "relay", 20 * kSecond, 2);
+    cluster->run_for(2 * kMinute);
+    const std::vector<pb::Manifest> calls = find_calls(call_id).value();
+    ASSERT_EQ(calls.size(), 2);
+    ASSERT_TRUE(run_task(get_client().delete_call(calls[deleted_index])).ok());
+    cluster->run_for(2 * kMinute);
+    const pb::Manifest survivor = find_call(call_id);
+    EXPECT_EQ(survivor.id(), calls[1 - deleted_index].id());
+    ASSERT_EQ(survivor.events_size(), 1);
+    EXPECT_EQ(survivor.events(0).node(), deleted_index == 0 ? "relay" : "proxy");
+  }
+}
+
 TEST_F(InstanceDeletionTest, ShedCallReturnsOnlyWithAnotherInvite) {
   for (const bool has_invite : {false, true}) {
     const std::string call_id = has_invite ? "redialed" : "continued";
