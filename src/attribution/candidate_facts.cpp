@@ -200,7 +200,8 @@ Timing CandidateInspector::find_timing(bool follows_other_call) const {
       context_.run_start > binding.range.start + kAnswerWindow && !follows_other_call)
     return Timing::kUnknown;
   const Timestamp call_start = context_.bindings.find_call_start(binding);
-  const bool is_older = context_.run_start < call_start - kTimeTolerance;
+  const bool is_older =
+      context_.run_start < call_start - kTimeTolerance && !lasts_with_delayed_call(context_, best_);
   if (follows_other_call || (is_older && (key_.has_ssrc() || address_ != AddressMatch::kBoth)))
     return Timing::kBeforeCall;
 

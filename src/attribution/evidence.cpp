@@ -426,7 +426,7 @@ Evaluation weigh_evidence(const RangeContext& context) {
     const bool is_unrelated = evaluation.verdict.get_kind() == Ownership::Kind::kUnknown;
     evaluation.awaits_upstream &= !is_unrelated || context.key.has_ssrc() || context.range.has_sent_request;
     const auto is_recent = [&](const BindingMatch& match) {
-      return match.binding->range.end > context.now - kAnswerWindow;
+      return match.binding->range.end > context.now - kAnswerWindow || match.binding->hep.is_copy();
     };
     evaluation.is_contested =
         source.evidence == Evidence::kUpstream || (!is_unrelated && context.key.has_ssrc() &&

@@ -37,6 +37,7 @@ void EvidenceCoverage::add_update(const pb::PeerUpdate& update) {
       HepCoverage& coverage = source.hep_coverage[sender.sender_key()] =
           std::move(previous[sender.sender_key()]);
       coverage.watermark = sender.watermark();
+      coverage.is_verified = sender.is_verified();
       for (const pb::TimeRange& outage : sender.outages()) coverage.outages.add_range(from_proto(outage));
     }
   }

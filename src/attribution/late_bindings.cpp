@@ -7,6 +7,9 @@ namespace {
 
 // A party stops its media within this time of the end of its call.
 constexpr Duration kMaxStopError = 500 * kMillisecond;
+// A sender that has been silent for this long is taken to have no further copy. Ranges stay provisional
+// longer.
+constexpr Duration kMaxStallDuration = 4 * kMinute;
 
 // True if `predicate` holds for a right clock of the sender of `binding`, or for copies without a delay.
 bool holds_for_some_delay(const MediaBinding& binding, const auto& predicate) {
@@ -27,6 +30,17 @@ bool stops_with_call(const RangeContext& context, const MediaBinding& binding, D
          std::abs(context.run_end + delay - binding.range.end) <= kMaxStopError;
 }
 
+// True if RTP between the addresses of `binding` starts just after the capture of its SDP or of the answer.
+bool has_media_at_capture(const RangeContext& context, const MediaBinding& binding) {
+  const auto starts_at_capture = [&](const StreamHistory* other) {
+    return other->key.kind == StreamKind::kRtp &&
+           (follows_sdp(other->first_time, binding, 0) ||
+            TimeRange{-kTimeTolerance, kSecond}.contains(other->first_time - binding.answer_time));
+  };
+  return binding.expired_media_time != 0 ||
+         std::ranges::any_of(list_binding_streams(context.streams, binding), starts_at_capture);
+}
+
 // True if the RTP around the run, on its addresses, starts with the SDP of `binding` and stops with its end.
 bool has_media_of_call(const RangeContext& context, const MediaBinding& binding, Duration delay) {
   // After a stall, the copies of a whole call arrive at once, and its end has no known delay.
@@ -34,9 +48,13 @@ bool has_media_of_call(const RangeContext& context, const MediaBinding& binding,
     return follows_sdp(context.run_start, binding, delay) && context.run_end < binding.range.end;
   const Timestamp start = binding.get_capture_time() - delay - kTimeTolerance;
   const Timestamp end = binding.range.end - delay;
+  // A call that outlasts the wait for other copies need not have ended, but any later run can be the next
+  // call's.
+  if (binding.range.end == kMaxTimestamp)
+    return follows_sdp(context.run_start, binding, delay) &&
+           context.run_end > start + binding.hep.get_max_delay();
   bool has_start = binding.expired_media_time != 0;
-  // A call that outlasts the wait for other copies need not have ended.
-  bool has_end = binding.range.end == kMaxTimestamp && context.run_end > start + binding.hep.get_max_delay();
+  bool has_end = false;
   for (const StreamHistory* other : context.list_flow_streams()) {
     if (other->key.kind != StreamKind::kRtp || !other->key.has_same_addresses(context.key)) continue;
     has_start |= follows_sdp(other->first_time, binding, delay);
@@ -85,7 +103,10 @@ struct HepEvidence {
   bool is_sender_unnamed = false;   // No SDP of the call names `remote`, but that of a later call can.
   bool is_clock_confirmed = false;  // The copy was on time, and the run starts with its SDP.
 
+  bool is_verified = false;  // As in HepCoverage.
+
   bool is_on_time() const { return watermark_lead > 0 && !is_in_outage && !is_delay_hidden; }
+  bool doubts_timestamps() const { return is_delay_hidden || is_sender_unnamed || !is_verified; }
 };
 
 HepEvidence collect_hep_evidence(const RangeContext& context, const BindingMatch& match) {
@@ -100,22 +121,45 @@ HepEvidence collect_hep_evidence(const RangeContext& context, const BindingMatch
           .is_sender_unnamed = context.is_rtp() && !binding.is_offer() && !binding.is_party(remote),
           .is_clock_confirmed = !binding.hep.is_late && !is_delay_hidden &&
                                 starts_with_call(context, binding) &&
-                                context.run_end - kSecond < binding.range.end};
+                                context.run_end - kSecond < binding.range.end,
+          .is_verified = coverage.is_verified};
 }
 
 // True if the binding of any other call that had the addresses would have arrived.
-bool has_all_rivals(const RangeContext& context, const MediaBinding& binding, const HepEvidence& evidence) {
-  const bool doubts_timestamps = evidence.is_delay_hidden || evidence.is_sender_unnamed;
+bool has_all_rivals(const RangeContext& context, const BindingMatch& match, const HepEvidence& evidence) {
+  const MediaBinding& binding = *match.binding;
   // The copies of an outage can also be lost, unless it has delivered those of this call.
-  if (evidence.watermark_lead > (doubts_timestamps ? kAssumedHepDelay : 0) &&
-      (!evidence.is_in_outage || binding.hep.is_late || binding.is_ended_by_message ||
-       evidence.is_clock_confirmed))
+  const bool has_later_copy =
+      evidence.watermark_lead > 0 && (!evidence.is_in_outage || binding.hep.is_late ||
+                                      binding.is_ended_by_message || evidence.is_clock_confirmed);
+  if (has_later_copy && (!evidence.doubts_timestamps() || evidence.watermark_lead > kAssumedHepDelay))
     return true;
   // Media that fits the call confirms its times, unless a copy that is as late contradicts that.
-  return context.has_elapsed(context.run_start + binding.hep.get_max_delay()) &&
-         (evidence.is_on_time() || evidence.is_clock_confirmed ||
-          holds_for_some_delay(binding,
-                               [&](Duration delay) { return has_media_of_call(context, binding, delay); }));
+  if (!context.has_elapsed(context.run_start + binding.hep.get_max_delay())) return false;
+  if (evidence.is_clock_confirmed || has_media_of_call(context, binding, binding.hep.get_nominal_delay()) ||
+      lasts_with_delayed_call(context, match))
+    return true;
+  const bool is_covered =
+      evidence.is_on_time() || (has_later_copy && !evidence.is_delay_hidden && !evidence.is_sender_unnamed);
+  if (is_covered && (evidence.is_verified || !context.is_rtp() || starts_with_call(context, binding) ||
+                     has_media_at_capture(context, binding)))
+    return true;
+  // Other media fits by coincidence too often.
+  return context.has_elapsed(context.run_start + kMaxStallDuration) &&
+         (is_covered || has_media_of_call(context, binding, 0));
+}
+
+// True if the run can be of `rival`, whose copies seem to follow it only because a fast clock hides their
+// delay.
+bool may_be_delayed_rival(const RangeContext& context, const MediaBinding& binding,
+                          const MediaBinding& rival) {
+  const bool outlasts_rival =
+      context.run_end - context.run_start - kSecond > rival.range.end - rival.call_start;
+  const bool has_own_media = has_media_at_capture(context, rival) &&
+                             (has_media_at_capture(context, binding) || stops_with_call(context, binding, 0));
+  return rival.hep.is_copy() && !rival.is_offer() && !outlasts_rival && !has_own_media &&
+         TimeRange{binding.get_capture_time(), context.start + kAssumedHepDelay}.contains(
+             rival.get_capture_time());
 }
 
 Timestamp find_earliest_start(const MediaBinding& rival, const HepEvidence& evidence) {
@@ -146,6 +190,15 @@ bool disproves_late_match(const RangeContext& context, const BindingMatch& match
                              });
 }
 
+bool lasts_with_delayed_call(const RangeContext& context, const BindingMatch& match) {
+  const MediaBinding& binding = *match.binding;
+  const Duration delay = binding.get_capture_time() - context.run_start;
+  return binding.hep.is_copy() && match.has_both_addresses() && context.is_rtp() && delay > kTimeTolerance &&
+         delay < binding.hep.get_max_delay() && stops_with_call(context, binding, delay) &&
+         is_outside_other_calls(context.bindings, binding, context.run_start) &&
+         !has_media_at_capture(context, binding);
+}
+
 bool may_hide_other_holder(const RangeContext& context, const BindingMatch& match) {
   const MediaBinding& binding = *match.binding;
   // A copy follows its message, so the call had released the address by the end of the binding.
@@ -153,11 +206,13 @@ bool may_hide_other_holder(const RangeContext& context, const BindingMatch& matc
   // The index would give the range to the previous call with the LegId, whose copies were still arriving.
   if (context.start < std::max(binding.call.reuse_time, binding.call_start - kTimeTolerance)) return true;
   const HepEvidence evidence = collect_hep_evidence(context, match);
-  if (evidence.is_on_time() && !evidence.is_sender_unnamed) return false;
-  return !has_all_rivals(context, binding, evidence) ||
+  if (evidence.is_on_time() && !evidence.doubts_timestamps()) return false;
+  return !has_all_rivals(context, match, evidence) ||
          std::ranges::any_of(list_rival_bindings(context, match), [&](const MediaBinding* rival) {
-           return find_earliest_start(*rival, evidence) <= context.start + kTimeTolerance &&
-                  !excludes_rival(context, binding, *rival);
+           const bool may_have_started =
+               find_earliest_start(*rival, evidence) <= context.start + kTimeTolerance ||
+               (!evidence.is_verified && may_be_delayed_rival(context, binding, *rival));
+           return may_have_started && !excludes_rival(context, binding, *rival);
          });
 }
 

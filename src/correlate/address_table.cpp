@@ -43,7 +43,8 @@ LegId find_holder_with_other_stream(const StreamTable& streams, const BindingTab
   const auto is_concurrent = [&](uint32_t index) {
     const Stream& other = streams.get_slot(index);
     return &other != &received && other.key.kind == StreamKind::kRtp && other.key.has_same_addresses(key) &&
-           other.key.has_same_capture_point(key) && other.last_time + kTimeTolerance > received.first_time;
+           other.key.has_same_capture_point(key) && other.last_time + kTimeTolerance > received.first_time &&
+           other.first_time < received.last_time + kTimeTolerance;
   };
   return !holders.empty() && std::ranges::any_of(streams.find_slots(key.source), is_concurrent)
              ? holders.back()->call.leg

@@ -276,8 +276,12 @@ void Attributor::check_media_before_offer(const MediaBinding& offer) {
                             offer.call_start - kTimeTolerance};
   for (const uint32_t slot : state_.streams.find_undecided_slots(offer.peer)) {
     const Stream& stream = state_.streams.get_slot(slot);
-    if (stream.key.kind == StreamKind::kRtp && window.contains(stream.first_time) &&
-        stream.ranges.front().verdict.get_kind() == Verdict::Kind::kUnknown)
+    const StreamRange& range = stream.ranges.front();
+    // A range that stays pending after its first evaluation has a candidate.
+    const bool has_candidate = range.state == State::kPending
+                                   ? state_.now > range.start + kMinEvaluationAge + kTickInterval
+                                   : range.verdict.get_kind() != Verdict::Kind::kUnknown;
+    if (stream.key.kind == StreamKind::kRtp && window.contains(stream.first_time) && !has_candidate)
       state_.coverage.add_hidden_hep_delay({window.start, state_.now + kMinute});
   }
 }
@@ -294,6 +298,8 @@ void Attributor::report_media_before_copy(const MediaBinding& binding) {
   if (!binding.is_nat_of_peer(binding.signaling_address) || binding.signaling_address.is_unspecified())
     range = intersect_ranges(range, discards_.find_overlap(binding.peer, window, has_no_call));
   bool has_no_other_call = !range.is_empty();
+  Timestamp start = range.is_empty() ? kMaxTimestamp : range.start;
+  const Timestamp copy_time = std::max(binding.range.start, binding.call_start);
   for (const uint32_t slot : find_affected_slots(make_change(binding, binding.local))) {
     const Stream& stream = state_.streams.get_slot(slot);
     if (stream.key.kind != StreamKind::kRtp ||
@@ -307,8 +313,11 @@ void Attributor::report_media_before_copy(const MediaBinding& binding) {
           std::ranges::all_of(state_.bindings.find_bindings(binding.local), [&](const MediaBinding* other) {
             return other->id == binding.id || other->range.start > run_start ||
                    other->range.end + kTimeTolerance < run_start;
-          }))
+          })) {
         state_.coverage.add_hidden_hep_delay(outage);
+        // The gap for its first packets would go to the previous call with the LegId.
+        if (run_start < binding.call_start) start = std::min(start, run_start);
+      }
       if (!window.contains(run_start)) continue;
       const Verdict& verdict = stream.ranges[index].verdict;
       // Only the other leg of a B2BUA has named the call of such media.
@@ -316,23 +325,34 @@ void Attributor::report_media_before_copy(const MediaBinding& binding) {
       if (verdict.is_attributed()) continue;
       const bool is_outside = is_outside_other_calls(state_.bindings, binding, run_start);
       has_no_other_call |= is_outside;
-      // Without a sign of a delay, media of an earlier call from the same NAT is that call's.
-      if (!is_outside && !binding.is_peer(stream.key.source) && !binding.is_peer(stream.key.destination) &&
-          !binding.hep.is_late && !state_.coverage.may_hide_hep_delay(state_.now))
-        continue;
-      range.start =
-          range.is_empty() ? stream.ranges[index].start : std::min(range.start, stream.ranges[index].start);
-      range.end = range.start + 1;
+      if (is_outside || binding.hep.is_late || state_.coverage.may_hide_hep_delay(state_.now)) {
+        start = std::min(start, stream.ranges[index].start);
+      } else {
+        earlier_runs_.push_back({stream.id, stream.ranges[index].start, binding.call.leg, copy_time});
+      }
     }
   }
-  if (range.is_empty()) return;
   if (has_no_other_call) state_.coverage.add_hidden_hep_delay(outage);
-  // A sender that is older than its call is attributed only from shortly after the answer.
-  const Timestamp time = std::max(binding.range.start, binding.call_start);
-  // The previous call with the LegId gets the gap of a slice that begins in its time.
-  state_.add_gap(binding.call.leg, {range.start, time + kSecond + kSliceDuration}, "late_copy",
-                 "Packets on " + format_endpoint(binding.local) + " preceded the HEP copy of their SDP");
-  state_.output.records.back().set_time(time);
+  if (start != kMaxTimestamp) add_late_copy_gap(binding.call.leg, binding.local, start, copy_time);
+}
+
+void Attributor::add_late_copy_gap(const LegId& leg, const Endpoint& local, Timestamp start,
+                                   Timestamp copy_time) {
+  // A sender that is older than its call is attributed only from shortly after the answer. The previous call
+  // with the LegId gets the gap of a slice that begins in its time.
+  state_.add_gap(leg, {start, copy_time + kSecond + kSliceDuration}, "late_copy",
+                 "Packets on " + format_endpoint(local) + " preceded the HEP copy of their SDP");
+  state_.output.records.back().set_time(copy_time);
+}
+
+void Attributor::report_earlier_runs(Timestamp time) {
+  std::erase_if(earlier_runs_, [&](const EarlierRun& run) {
+    const Stream* stream = state_.streams.find_stream(run.stream);
+    if (!stream || stream->find_range(run.start).verdict.is_attributed()) return true;
+    if (time < run.copy_time + kAssumedHepDelay + kEvaluationInterval) return false;
+    add_late_copy_gap(run.leg, stream->get_local_endpoint(), run.start, run.copy_time);
+    return true;
+  });
 }
 
 Attributor::BindingChange Attributor::make_change(const MediaBinding& binding, const Endpoint& endpoint) {
@@ -560,6 +580,7 @@ void Attributor::evaluate_ranges() {
   }
   for (Stream* stream : sent_streams) evaluate_stream(*stream, 0);
   apply_splits();
+  report_earlier_runs(state_.now);
   send_watermark_requests();
 }
 
@@ -576,6 +597,7 @@ void Attributor::finalize_ranges() {
     }
   }
   splits_.clear();
+  report_earlier_runs(kMaxTimestamp);
   is_input_finished_ = false;
 }
 

@@ -27,7 +27,7 @@ class Attributor {
   // Gives every pending range a verdict from the evidence that is present.
   void finalize_ranges();
 
-  void serialize(auto& archive) { archive(changes_, late_bindings_); }
+  void serialize(auto& archive) { archive(changes_, late_bindings_, earlier_runs_); }
 
  private:
   // The start or end of a binding, which takes effect when the engine's time reaches it.
@@ -55,11 +55,24 @@ class Attributor {
     void serialize(auto& archive) { archive(report_time, id, endpoint); }
   };
 
+  // A run without an owner that preceded a punctual HEP copy with its addresses, in the time of another call.
+  struct EarlierRun {
+    StreamId stream;
+    Timestamp start = 0;
+    LegId leg;  // Of the copy.
+    Timestamp copy_time = 0;
+
+    void serialize(auto& archive) { archive(stream, start, leg, copy_time); }
+  };
+
   TimeRange find_discards(const MediaBinding& binding, const Endpoint& endpoint) const;
   void check_media_before_offer(const MediaBinding& offer);
   // Gives a gap for RTP without an owner that had both addresses of `binding` before it. A fast clock of the
   // HEP sender can hide that its copy was late.
   void report_media_before_copy(const MediaBinding& binding);
+  void add_late_copy_gap(const LegId& leg, const Endpoint& local, Timestamp start, Timestamp copy_time);
+  // Gives that gap for each of `earlier_runs_` that the other call has not obtained by `time`.
+  void report_earlier_runs(Timestamp time);
   void report_late_bindings(Timestamp time);
   // If `is_ambiguous`, another call has the packets, and `leg` has only become a candidate for them.
   void report_discarded_packets(const LegId& leg, const Endpoint& endpoint, const TimeRange& range,
@@ -100,6 +113,7 @@ class Attributor {
   SplitRequests splits_;  // Of the current pass over the queued streams.
   std::vector<BindingChange> changes_;
   std::vector<LateBinding> late_bindings_;
+  std::vector<EarlierRun> earlier_runs_;
 };
 
 }  // namespace callcap

@@ -61,6 +61,7 @@ void WatermarkSender::flush_updates() {
       pb::HepCoverage& sender = *update.add_hep_coverage();
       sender.set_sender_key(key);
       sender.set_watermark(coverage.watermark);
+      sender.set_is_verified(coverage.is_verified);
       for (const TimeRange& outage : coverage.outages.get_ranges()) {
         if (outage.end + kLossRepetitionTime > update.previous_watermark())
           *sender.add_outages() = to_proto(outage);

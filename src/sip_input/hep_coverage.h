@@ -10,11 +10,13 @@ namespace callcap {
 struct HepCoverage {
   Timestamp watermark = 0;  // The copies of later messages may be delayed.
   LossHistory outages;      // The copies of messages in these times can be late or missing.
+  // All its hops are captured, so their TLS records would show a delay that a fast clock hides.
+  bool is_verified = false;
 
   bool covers_range(const TimeRange& range) const {
     return range.end <= watermark && !outages.overlaps(range);
   }
-  void serialize(auto& archive) { archive(watermark, outages); }
+  void serialize(auto& archive) { archive(watermark, outages, is_verified); }
 };
 
 using HepCoverageBySender = std::map<uint32_t, HepCoverage>;

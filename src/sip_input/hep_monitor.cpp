@@ -142,6 +142,7 @@ void HepMonitor::advance_sender(Sender& sender, Timestamp now, std::vector<Missi
   }
   const bool has_uncaptured_hop =
       sender.uncaptured_hop_time != 0 && now < sender.uncaptured_hop_time + kSenderLifetime;
+  sender.coverage.is_verified = !has_uncaptured_hop && watermark != 0;
   if (sender.coverage.watermark > sender.overdue_record_time && !has_uncaptured_hop)
     sender.coverage.watermark = std::max(sender.coverage.watermark, watermark);
 }

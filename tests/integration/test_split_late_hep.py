@@ -226,17 +226,22 @@ def test_audio_that_late_copies_withhold_is_no_finding(tmp_path: Path) -> None:
 
 
 @pytest.mark.parametrize("clock_offset", [2, 3, 3600])
-@pytest.mark.parametrize("max_missing_count", [776, pytest.param(200, marks=pytest.mark.xfail(
-    strict=True, reason="known issue: all its media is withheld, not only the 2 s before its copies"))])
-def test_fast_clock_loses_only_media_of_late_copies(clock_offset: int, max_missing_count: int,
-                                                    tmp_path: Path) -> None:
+def test_fast_clock_loses_only_media_of_late_copies(clock_offset: int, tmp_path: Path) -> None:
     capture = LabelledCapture()
     for call, start, delay in ("a", 0, 0.001), ("b", 20, 2):
         dialog = Dialog(capture, call, CALLER, SERVER, hep_delay=delay, hep_clock_offset=clock_offset)
         send_gateway_call(dialog, start, 4000 + start, 6000 + start)
     capture.write_case(tmp_path, allow_gaps=True)
-    assert_dumps_match_labels(tmp_path, tmp_path / "calls",
-                              max_missing_packets={"a": 0, "b": max_missing_count})
+    assert_dumps_match_labels(tmp_path, tmp_path / "calls", max_missing_packets={"a": 0, "b": 200})
+    first, second = sorted((json.loads(path.read_text()) for path in (tmp_path / "calls").glob("*.json")),
+                           key=lambda manifest: manifest["start"])
+    assert get_gap_reasons(first) == {"late_copy"}
+    labelled_input = LabelledInput(tmp_path)
+    [_, entry] = json.loads((tmp_path / "expected.json").read_text())["calls"]
+    missing_ids = merge_expected_calls([entry]).packets.difference(
+        labelled_input.label_dump(second, tmp_path / "calls").frame_ids)
+    late_gaps = [gap for gap in second["gaps"] if gap["reason"] == "late_copy"]
+    assert all(labelled_input.is_inside_gap(frame_id, late_gaps) for frame_id in missing_ids)
 
 
 @pytest.mark.parametrize("stall_end", [4, 25])

@@ -47,6 +47,14 @@ class Scenario:
                 "has_tls_records": self.has_tls_records}
 
 
+@dataclass
+class ScenarioResult:
+    violations: list[str]  # Foreign packets, and losses outside the gaps.
+    shed_names: list[str]  # Of the calls whose dump is empty, and has gaps for all their packets.
+    packet_count: int  # Of the calls in the input.
+    kept_count: int  # Of those, the packets that are in a dump.
+
+
 def make_scenario(seed: int) -> Scenario:
     generator = random.Random(seed)
     role = generator.choice(["gateway", "gateway", "remote_media", "proxy", "tls_proxy", "b2bua"])
@@ -70,6 +78,15 @@ def make_scenario(seed: int) -> Scenario:
         calls = [replace(call, is_answered=True, is_plain=False) for call in calls]
     return Scenario(role, delay, clock_offset, (stall_start, stall_start + stall_duration),
                     has_constant_ids, is_busy=generator.random() < 0.5, calls=calls)
+
+
+def make_sweep_scenario(seed: int) -> Scenario:
+    """As make_scenario, but half have captured TLS records, and a quarter a stall of 20 to 90 s."""
+    scenario, generator = make_scenario(seed), random.Random(f"sweep {seed}")
+    scenario.has_tls_records = generator.random() < 0.5
+    if generator.random() < 0.25:
+        scenario.stall = scenario.stall[0], scenario.stall[0] + generator.uniform(20, 90)
+    return scenario
 
 
 def send_call(capture: LabelledCapture, scenario: Scenario, plan: CallPlan) -> None:
@@ -114,6 +131,11 @@ def list_violations(seed: int, directory: Path, has_tls_records: bool = False) -
 
 
 def list_scenario_violations(scenario: Scenario, directory: Path) -> list[str]:
+    result = check_scenario(scenario, directory)
+    return result.violations + [f"call {name} has no dump" for name in result.shed_names]
+
+
+def check_scenario(scenario: Scenario, directory: Path) -> ScenarioResult:
     capture = LabelledCapture()
     for plan in scenario.calls:
         send_call(capture, scenario, plan)
@@ -126,9 +148,11 @@ def list_scenario_violations(scenario: Scenario, directory: Path) -> list[str]:
     capture.write_case(directory, allow_gaps=True)
     calls = [merge_expected_calls([entry])
              for entry in json.loads((directory / "expected.json").read_text())["calls"]]
-    labelled_input, violations, found_names = LabelledInput(directory), [], set()
-    for manifest in split_manifests(labelled_input.path, directory / "calls"):
+    labelled_input, violations, found_names, kept_count = LabelledInput(directory), [], set(), 0
+    manifests = split_manifests(labelled_input.path, directory / "calls")
+    for manifest in manifests:
         frame_ids = set(labelled_input.label_dump(manifest, directory / "calls").frame_ids)
+        kept_count += len(frame_ids)
         owners = [call for call in calls if call.packets & frame_ids]
         found_names |= {call.name for call in owners}
         if len(owners) > 1:
@@ -138,7 +162,21 @@ def list_scenario_violations(scenario: Scenario, directory: Path) -> list[str]:
                         if not labelled_input.is_inside_gap(frame_id, manifest["gaps"])]
             if lost_ids:
                 violations.append(f"call {owners[0].name} lacks {len(lost_ids)} packets outside its gaps")
-    return violations + [f"call {call.name} has no dump" for call in calls if call.name not in found_names]
+    empty_manifests = sorted((manifest for manifest in manifests if manifest["packet_count"] == 0),
+                             key=lambda manifest: max(gap["end"] for gap in manifest["gaps"]))
+    shed_names = []
+    for call in calls:
+        if call.name in found_names:
+            continue
+        manifest = next((manifest for manifest in empty_manifests if call.call_ids & set(manifest["call_ids"])
+                         and all(labelled_input.is_inside_gap(frame_id, manifest["gaps"])
+                                 for frame_id in call.packets)), None)
+        if manifest:
+            empty_manifests.remove(manifest)
+            shed_names.append(call.name)
+        else:
+            violations.append(f"call {call.name} is not listed and has no dump")
+    return ScenarioResult(violations, shed_names, sum(len(call.packets) for call in calls), kept_count)
 
 
 @pytest.mark.parametrize("has_tls_records", [False, True])
@@ -176,11 +214,17 @@ def test_calls_that_are_shed_for_a_reused_call_id_have_no_other_violation(seed: 
     assert all(violation.endswith("has no dump") for violation in list_violations(seed, tmp_path))
 
 
-@pytest.mark.parametrize("has_tls_records", [pytest.param(False, marks=EXPECTED_FAILURE), True])
+@pytest.mark.parametrize("has_tls_records", [False, True])
 @pytest.mark.parametrize("seed", [10323, 11511])
-def test_delay_that_only_tls_records_reveal(seed: int, has_tls_records: bool, tmp_path: Path) -> None:
+def test_silent_call_gets_no_media_that_a_hidden_delay_moves(seed: int, has_tls_records: bool,
+                                                             tmp_path: Path) -> None:
     """See journal/bugs/hidden-hep-delay.md."""
     assert not list_violations(seed, tmp_path, has_tls_records)
+
+
+@pytest.mark.parametrize("seed", [101437, 103167, 103210, 103342, 109607, 109951, 110016, 110875])
+def test_seed_of_a_sweep_has_no_foreign_packet_and_no_silent_loss(seed: int, tmp_path: Path) -> None:
+    assert not check_scenario(make_sweep_scenario(seed), tmp_path).violations, make_sweep_scenario(seed)
 
 
 @EXPECTED_FAILURE
