@@ -136,8 +136,7 @@ bool has_all_rivals(const RangeContext& context, const BindingMatch& match, cons
     return true;
   // Media that fits the call confirms its times, unless a copy that is as late contradicts that.
   if (!context.has_elapsed(context.run_start + binding.hep.get_max_delay())) return false;
-  if (evidence.is_clock_confirmed || has_media_of_call(context, binding, binding.hep.get_nominal_delay()) ||
-      lasts_with_delayed_call(context, match))
+  if (evidence.is_clock_confirmed || has_media_of_call(context, binding, binding.hep.get_nominal_delay()))
     return true;
   const bool is_covered =
       evidence.is_on_time() || (has_later_copy && !evidence.is_delay_hidden && !evidence.is_sender_unnamed);
@@ -146,7 +145,7 @@ bool has_all_rivals(const RangeContext& context, const BindingMatch& match, cons
     return true;
   // Other media fits by coincidence too often.
   return context.has_elapsed(context.run_start + kMaxStallDuration) &&
-         (is_covered || has_media_of_call(context, binding, 0));
+         (is_covered || has_media_of_call(context, binding, 0) || lasts_with_delayed_call(context, match));
 }
 
 // True if the run can be of `rival`, whose copies seem to follow it only because a fast clock hides their
