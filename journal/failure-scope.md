@@ -53,3 +53,20 @@ with withheld packets) and a rolling restart, a dead relay, a dead idle gateway 
 
 The table's last row misses the limit of 0.1%. In that mix 80% of the calls take a port that has just been released, and a quarter have no visible relay control, so the dead
 proxy's calls do follow others on their ports. Those 17 calls were not traced.
+
+## History is no evidence of a free port
+
+The choice between the two executions above was a foreign packet in the second. The same guess gave a call without a BYE the media of a standby proxy's first call.
+Now the scope applies only to a stream to the peer address of a call in progress, which is the one case that needed it. Where the call can have released its port, the node waits as 0.4.0 did.
+
+A new sender after the call's end has no other evidence than that no call followed. Such streams were 0 of 1,452 generated calls with the mix above, 0 of 72 with all features, and 11 in
+2,500 carrier-test calls, whose talk times go down to 10 ms.
+
+| Option for that stream | Result |
+|---|---|
+| Wait as 0.4.0 did | Still foreign for a gateway that has only carried media, and on a gateway for a proxy in another site |
+| Always withhold it | Sound, but a gap in up to 0.4% of the carrier test's calls, also where every node can answer |
+| Ask every sniffer | Sound, but a broadcast for each such call, and useless where some node is always down |
+| Ask every sniffer in one site of up to 64, and otherwise withhold it | Chosen. It replaces the rule for proxies in other sites |
+
+A dead relay can now give a gap to a call that never passed it, if that call has such a stream. Two tests expected the complete dump there, and now expect the gap.

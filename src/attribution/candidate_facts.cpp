@@ -277,7 +277,7 @@ bool CandidateInspector::is_hold_confirmed(const BindingMatch& match) const {
   const TimeRange hold = {binding.range.start, start + 1};
   // Other calls can have the same peer address.
   if (!match.has_local_address() &&
-      !coverage.has_all_bindings({std::min(hold.start, start), start + kTimeTolerance}))
+      !coverage.has_bindings_in_scope({std::min(hold.start, start), start + kTimeTolerance}))
     return false;
   const bool is_covered = coverage.covers_binding(binding, hold);
   if (is_covered && start < binding.range.start + kAnswerWindow) return true;

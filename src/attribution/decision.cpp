@@ -125,7 +125,7 @@ bool eliminates_candidate(SourceKind source, const Facts& winner, const Facts& l
 bool has_sufficient_addresses(Completeness completeness, const Facts& call) {
   if (call.timing == Timing::kAtEnd) {
     const bool is_brief = call.lifetime == Lifetime::kBrief;
-    return completeness == Completeness::kAllBindings &&
+    return completeness == Completeness::kAllNodes &&
            ((call.address == AddressMatch::kBoth && call.lifetime == Lifetime::kStopped) ||
             (call.address >= AddressMatch::kHost && (is_brief || is_only_stream(call))));
   }

@@ -22,7 +22,8 @@ enum class SourceKind : uint8_t {
 enum class Completeness : uint8_t {
   kUnknown,
   kNoSignOfOtherCall,  // Bindings may be missing, but no packet indicates a new call on the range's port.
-  kAllBindings,
+  kAllBindings,        // Of the nodes that forward SIP, or have had no call.
+  kAllNodes,           // Nor can a node that has only carried media have begun to forward SIP.
 };
 
 // The relation of a candidate to the range's source.

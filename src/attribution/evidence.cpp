@@ -206,18 +206,6 @@ void split_reverse_streams(const RangeContext& context, const BindingMatches& ma
   }
 }
 
-// True if all calls of `matches` have ended, and a proxy of another site can have given their port to the
-// next one. This node awaits no watermark from such a proxy, and does not see the signaling of that port
-// itself.
-bool may_follow_remote_offer(const RangeContext& context, const BindingMatches& matches) {
-  const auto is_local_or_current = [](const BindingMatch& match) {
-    return match.binding->sender.empty() || match.is_current();
-  };
-  if (matches.empty() || std::ranges::any_of(matches, is_local_or_current)) return false;
-  const auto& sites = context.topology.get_sites();
-  return std::ranges::any_of(sites, [&](const auto& entry) { return entry.second != sites.begin()->second; });
-}
-
 Completeness find_completeness(const RangeContext& context, const BindingMatches& matches,
                                const RangeSource& source) {
   // A proxy that has sent no binding recently is not known to be silent.
@@ -235,9 +223,9 @@ Completeness find_completeness(const RangeContext& context, const BindingMatches
       if (match.phase == BindingMatch::Phase::kEnded) start = std::min(start, match.binding->range.start);
     }
   }
-  if (context.coverage.has_all_bindings({start, context.start + kTimeTolerance}) &&
-      (source.exists() || !may_follow_remote_offer(context, matches)))
-    return Completeness::kAllBindings;
+  const TimeRange range = {start, context.start + kTimeTolerance};
+  if (context.coverage.has_all_bindings(range))
+    return context.coverage.covers_all_nodes(range) ? Completeness::kAllNodes : Completeness::kAllBindings;
   return source.exists() && source.identifies_sender ? Completeness::kNoSignOfOtherCall
                                                      : Completeness::kUnknown;
 }
@@ -287,7 +275,7 @@ bool may_lack_party_host(const RangeContext& context, const BindingMatches& matc
   return std::ranges::all_of(matches, [&](const BindingMatch& match) {
     const MediaBinding& binding = *match.binding;
     return binding.signaling_address.is_unspecified() &&
-           !context.coverage.has_proxy_bindings(
+           !context.coverage.has_all_bindings(
                {binding.range.start - kTimeTolerance, binding.range.start + kTimeTolerance});
   });
 }
@@ -408,8 +396,14 @@ Verdict make_withheld_verdict(const RangeEvidence& evidence, const Decision& dec
   const bool is_foreign = source.kind == Kind::kForeign && evidence.source == SourceKind::kSamePackets;
   Verdict verdict(is_foreign ? Kind::kForeign : kind, std::move(ownership.candidates));
   verdict.has_unknown_candidate =
-      evidence.completeness != Completeness::kAllBindings || source.kind != Kind::kUnknown;
+      evidence.completeness < Completeness::kAllBindings || source.kind != Kind::kUnknown;
   return verdict;
+}
+
+bool lacks_only_watermarks(RangeEvidence evidence) {
+  return evidence.source == SourceKind::kNone &&
+         std::exchange(evidence.completeness, Completeness::kAllNodes) != Completeness::kAllNodes &&
+         decide_owner(evidence).owner;
 }
 
 Evaluation weigh_evidence(const RangeContext& context) {
@@ -425,6 +419,8 @@ Evaluation weigh_evidence(const RangeContext& context) {
     evaluation.verdict = make_withheld_verdict(evaluation.evidence, decision, source.ownership);
     const bool is_unrelated = evaluation.verdict.get_kind() == Ownership::Kind::kUnknown;
     evaluation.awaits_upstream &= !is_unrelated || context.key.has_ssrc() || context.range.has_sent_request;
+    evaluation.awaits_all_nodes =
+        context.coverage.can_ask_all_nodes() && lacks_only_watermarks(evaluation.evidence);
     const auto is_recent = [&](const BindingMatch& match) {
       return match.binding->range.end > context.now - kAnswerWindow;
     };

@@ -13,8 +13,9 @@ struct Evaluation {
   // If the range is withheld, the streams without which it must not be evaluated again as if nothing were
   // missing.
   std::vector<StreamVersion> evidence_streams;
-  bool awaits_upstream = false;  // The verdict of the sending node is missing, and could decide.
-  bool is_relayed = false;       // The packets derive from received ones, or can.
+  bool awaits_upstream = false;   // The verdict of the sending node is missing, and could decide.
+  bool awaits_all_nodes = false;  // The watermarks of all sniffers could decide.
+  bool is_relayed = false;        // The packets derive from received ones, or can.
   // The range is withheld, and the further course of a candidate or a revised upstream verdict can decide it.
   bool is_contested = false;
   // The run began as its floating address moved here. The topology shows that for a limited time only.

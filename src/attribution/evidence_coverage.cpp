@@ -135,8 +135,7 @@ bool EvidenceCoverage::covers_binding(const MediaBinding& binding, const TimeRan
 
 bool EvidenceCoverage::covers_source(const std::string& node, const TimeRange& range) const {
   const auto entry = sources_.find(node);
-  return entry != sources_.end() && entry->second.watermark >= range.end &&
-         !entry->second.holes.overlaps(range);
+  return entry != sources_.end() && entry->second.covers_range(range);
 }
 
 bool EvidenceCoverage::covers_local_signaling(const TimeRange& range) const {
@@ -144,18 +143,27 @@ bool EvidenceCoverage::covers_local_signaling(const TimeRange& range) const {
 }
 
 bool EvidenceCoverage::covers_all_sources(const TimeRange& range) const {
-  return has_proxy_bindings(range) && std::ranges::all_of(sources_, [&](const auto& entry) {
+  return has_all_bindings(range) && std::ranges::all_of(sources_, [&](const auto& entry) {
            return !entry.second.has_sent_binding || covers_source(entry.first, range);
          });
 }
 
 bool EvidenceCoverage::has_all_bindings(const TimeRange& range) const {
-  return scope_.get_relevant_nodes(range.start) == FailureScope::Nodes::kNone ? covers_local_signaling(range)
-                                                                              : has_proxy_bindings(range);
+  return covers_nodes(FailureScope::Nodes::kUnused, range);
 }
 
-bool EvidenceCoverage::has_proxy_bindings(const TimeRange& range) const {
-  const bool needs_unused_nodes = scope_.get_relevant_nodes(range.start) == FailureScope::Nodes::kUnused;
+bool EvidenceCoverage::has_bindings_in_scope(const TimeRange& range) const {
+  return covers_nodes(scope_.get_relevant_nodes(range.start), range);
+}
+
+bool EvidenceCoverage::covers_all_nodes(const TimeRange& range) const {
+  return can_ask_all_nodes_ && has_all_bindings(range) &&
+         std::ranges::all_of(sources_, [&](const auto& entry) { return entry.second.covers_range(range); });
+}
+
+bool EvidenceCoverage::covers_nodes(FailureScope::Nodes nodes, const TimeRange& range) const {
+  if (nodes == FailureScope::Nodes::kNone) return covers_local_signaling(range);
+  const bool needs_unused_nodes = nodes == FailureScope::Nodes::kUnused;
   if (!covers_local_signaling(range) || has_silent_source(range.end) ||
       earliest_idle_watermark_ < range.end || (needs_unused_nodes && earliest_unused_watermark_ < range.end))
     return false;
@@ -179,12 +187,14 @@ void EvidenceCoverage::request_binding_watermark(const MediaBinding& binding, Ti
 }
 
 std::set<std::string> EvidenceCoverage::take_watermark_requests(Timestamp now) {
-  const Timestamp media_node_time = std::exchange(requested_media_node_time_, 0);
+  const Timestamp all_node_time = std::exchange(requested_all_node_time_, 0);
+  const Timestamp media_node_time = std::max(std::exchange(requested_media_node_time_, 0), all_node_time);
   const Timestamp idle_time = std::max(std::exchange(requested_time_, 0), media_node_time);
   if (has_silent_idle_source(idle_time) || media_node_time != 0) {
     for (auto& [name, source] : sources_) {
-      if (!source.may_forward_sip() && !source.has_sent_binding) continue;
-      const Timestamp time = source.may_forward_sip() ? idle_time : media_node_time;
+      const Timestamp time = source.may_forward_sip()  ? idle_time
+                             : source.has_sent_binding ? media_node_time
+                                                       : all_node_time;
       if (source.is_periodic || source.watermark >= time || source.request_time + kMinRequestInterval > now)
         continue;
       // Delivery is reliable, so a request is repeated only in case the source has lost its state.

@@ -74,11 +74,16 @@ class EvidenceCoverage {
   bool has_silent_idle_source(Timestamp time) const {
     return std::min(earliest_idle_watermark_, earliest_unused_watermark_) < time;
   }
-  // True if no call that obtained a port in `range` can be unknown.
+  // True if this node, the proxies and the nodes that have had no call have delivered the bindings of
+  // `range`.
   bool has_all_bindings(const TimeRange& range) const;
-  // As has_all_bindings, and the bindings of proxies that repeat or complement this node's own have arrived
-  // too.
-  bool has_proxy_bindings(const TimeRange& range) const;
+  // The same for the nodes of the FailureScope. It suffices only for an address that a call is known to hold.
+  bool has_bindings_in_scope(const TimeRange& range) const;
+  // The same for all sniffers of the cluster.
+  bool covers_all_nodes(const TimeRange& range) const;
+  // True if every sniffer is a source, and they are few enough to ask them all for their watermarks.
+  bool can_ask_all_nodes() const { return can_ask_all_nodes_; }
+  void set_can_ask_all_nodes(bool value) { can_ask_all_nodes_ = value; }
 
   // These state that an evaluation lacks coverage until `time`: of `binding`, or of all bindings.
   void request_binding_watermark(const MediaBinding& binding, Timestamp time);
@@ -87,6 +92,10 @@ class EvidenceCoverage {
   void request_media_node_watermarks(Timestamp time) {
     requested_media_node_time_ = std::max(requested_media_node_time_, time);
   }
+  // As request_all_watermarks, for covers_all_nodes.
+  void request_all_node_watermarks(Timestamp time) {
+    requested_all_node_time_ = std::max(requested_all_node_time_, time);
+  }
   // Returns the sources to ask, because they send no watermark by themselves. Call it in the tick of the
   // requests.
   std::set<std::string> take_watermark_requests(Timestamp now);
@@ -94,7 +103,7 @@ class EvidenceCoverage {
   void serialize(auto& archive) {
     archive(sources_, local_signaling_losses_, local_media_losses_, media_silences_, backlog_, scope_,
             earliest_unused_watermark_, earliest_watermark_, earliest_idle_watermark_, last_hole_end_,
-            local_hep_coverage_, common_hep_coverage_, hidden_hep_delays_);
+            local_hep_coverage_, common_hep_coverage_, hidden_hep_delays_, can_ask_all_nodes_);
   }
 
  private:
@@ -109,6 +118,9 @@ class EvidenceCoverage {
     Timestamp request_time = 0;
     HepCoverageBySender hep_coverage;
 
+    bool covers_range(const TimeRange& range) const {
+      return watermark >= range.end && !holes.overlaps(range);
+    }
     // If true, it can be the only source of a binding.
     bool may_forward_sip() const { return role != pb::PeerUpdate::MEDIA; }
     bool is_idle() const { return may_forward_sip() && !is_periodic; }
@@ -122,6 +134,7 @@ class EvidenceCoverage {
   void add_hole(Source& source, const TimeRange& range);
   void update_earliest_watermark();
   bool covers_local_signaling(const TimeRange& range) const;
+  bool covers_nodes(FailureScope::Nodes nodes, const TimeRange& range) const;
 
   std::map<std::string, Source> sources_;
   LossHistory local_signaling_losses_;
@@ -137,9 +150,11 @@ class EvidenceCoverage {
   // What the HEP senders of this node and of the sources that can forward SIP all cover.
   HepCoverage common_hep_coverage_{kMaxTimestamp};
   LossHistory hidden_hep_delays_;
+  bool can_ask_all_nodes_ = false;
   std::set<std::string> requested_sources_;
   Timestamp requested_time_ = 0;
   Timestamp requested_media_node_time_ = 0;
+  Timestamp requested_all_node_time_ = 0;
 };
 
 }  // namespace callcap

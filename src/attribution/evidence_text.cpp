@@ -8,7 +8,7 @@ namespace callcap {
 namespace {
 
 constexpr std::array kSourceNames = {"unknown", "none", "same_sender", "same_packets"};
-constexpr std::array kCompletenessNames = {"unknown", "no_sign_of_other_call", "all_bindings"};
+constexpr std::array kCompletenessNames = {"unknown", "no_sign_of_other_call", "all_bindings", "all_nodes"};
 constexpr std::array kLineageNames = {"unknown", "unrelated", "excluded", "owner"};
 constexpr std::array kAddressNames = {"unknown", "none", "peer_only", "local_only", "offer", "host", "both"};
 constexpr std::array kTimingNames = {"unknown",    "before_call", "start_unobserved", "during_call",

@@ -4,7 +4,8 @@
 
 namespace callcap {
 
-// Decides, from the history of this node's RTP, whose silence can hide a call on its ports.
+// Decides, from the history of this node's RTP, whose silence can hide a call that shares the peer address of
+// a known one.
 class FailureScope {
  public:
   // Each value includes the nodes of the previous one.

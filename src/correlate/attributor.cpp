@@ -653,6 +653,8 @@ bool Attributor::update_range(Stream& stream, size_t range_index, Duration age) 
     for (const BindingMatch& match : evaluation.matches)
       state_.coverage.request_binding_watermark(*match.binding, range.start + 1);
     if (has_unknown_route(evaluation.matches)) state_.coverage.request_media_node_watermarks(range.start + 1);
+    if (evaluation.awaits_all_nodes)
+      state_.coverage.request_all_node_watermarks(range.start + kTimeTolerance);
     // The sending node's verdict normally arrives by itself.
     if ((stream.key.kind != StreamKind::kUdp || !evaluation.matches.empty()) &&
         (!evaluation.awaits_upstream || age >= kRequestAge))
@@ -680,7 +682,7 @@ bool Attributor::update_range(Stream& stream, size_t range_index, Duration age) 
     --range.remaining_evaluation_count;
   }
   const bool can_change =
-      evaluation.awaits_upstream ||
+      evaluation.awaits_upstream || (evaluation.awaits_all_nodes && age < kMaxPartitionDuration) ||
       (range.upstream_wait_time != 0 && state_.now < range.upstream_wait_time + kUpstreamWaitMargin) ||
       (evaluation.is_contested &&
        state_.now < stream.get_last_packet_time(range_index) + kMaxContestedTime) ||

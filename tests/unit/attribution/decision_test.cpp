@@ -17,7 +17,7 @@ class InputSpace {
   explicit InputSpace(size_t candidate_count) {
     evidence_.candidates.resize(candidate_count);
     add_digit(evidence_.source, SourceKind::kSamePackets);
-    add_digit(evidence_.completeness, Completeness::kAllBindings);
+    add_digit(evidence_.completeness, Completeness::kAllNodes);
     for (Candidate& candidate : evidence_.candidates) {
       add_digit(candidate.facts.lineage, Lineage::kOwner);
       add_digit(candidate.facts.address, AddressMatch::kBoth);
@@ -107,7 +107,7 @@ TEST(DecisionTest, RemovingAFactNeverCreatesOrChangesAnOwnerInAnyInputWithUpToTw
 // Rules compare two candidates, so only a cycle of eliminations can break the property for more of them.
 TEST(DecisionTest, NoChainOfEliminationsReturnsToItsStart) {
   InputSpace space(1);
-  const uint64_t stride = count_values(SourceKind::kSamePackets) * count_values(Completeness::kAllBindings);
+  const uint64_t stride = count_values(SourceKind::kSamePackets) * count_values(Completeness::kAllNodes);
   std::vector<Candidate> all;
   for (uint64_t input = 0; input < space.get_size(); input += stride)
     all.push_back(space.select_input(input).candidates.front());

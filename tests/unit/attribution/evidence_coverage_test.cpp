@@ -42,10 +42,10 @@ TEST_F(EvidenceCoverageTest, DroppedUpdateLeavesAHoleAndARepeatedOneDoesNot) {
 TEST_F(EvidenceCoverageTest, SilentProxyMattersOnceAStreamHasNeededAnotherNodesSignaling) {
   add_update(0, 10);
   for (int index = 0; index < 100; ++index) coverage.get_scope().add_stream(/*needs_remote_signaling=*/false);
-  EXPECT_TRUE(coverage.has_all_bindings(get_range(100, 101)));
-  EXPECT_FALSE(coverage.has_proxy_bindings(get_range(100, 101)));
-  coverage.get_scope().add_stream(/*needs_remote_signaling=*/true);
+  EXPECT_TRUE(coverage.has_bindings_in_scope(get_range(100, 101)));
   EXPECT_FALSE(coverage.has_all_bindings(get_range(100, 101)));
+  coverage.get_scope().add_stream(/*needs_remote_signaling=*/true);
+  EXPECT_FALSE(coverage.has_bindings_in_scope(get_range(100, 101)));
 }
 
 TEST_F(EvidenceCoverageTest, UnknownRouteNeedsOnlyTheEndpointsThatHaveSentABinding) {
@@ -68,7 +68,8 @@ TEST_F(EvidenceCoverageTest, NodeThatNeverStatesItsRoleCountsAsAProxyForTenMinut
   coverage.expect_source("dead", 100 * kSecond);
   for (const int second : {690, 710}) {
     coverage.expire_sources(second * kSecond, [](const std::string&) { return true; });
-    EXPECT_EQ(coverage.has_all_bindings(get_range(second - 1, second)), second > 700);
+    EXPECT_EQ(coverage.has_bindings_in_scope(get_range(second - 1, second)), second > 700);
+    EXPECT_FALSE(coverage.has_all_bindings(get_range(second - 1, second)));
   }
 }
 

@@ -658,12 +658,17 @@ TEST_F(UnusedProxyTest, AnOutageHidesItsFirstCall) {
   send_next_call_and_check_first();
 }
 
-TEST_F(UnusedProxyTest, DeadMediaNodesCauseNoGap) {
+// SilentWitnessTest has the only stream that they make ambiguous: one that starts after its call's end.
+TEST_F(UnusedProxyTest, DeadMediaNodesCauseNoGapInAStreamThatStartsLateInItsCall) {
   fabric.send_call(0, 2, other_relay_call, 30);
   fabric.get_node(kGateway).outage = fabric.get_node(kOtherRelay).outage = get_range(10, 500);
-  fabric.send_rtp(61.52, 64, {{first.caller, first.access}}, 10, first.id);
+  Call late = make_call(4);
+  late.callee.address = first.callee.address;
+  fabric.start_call(20, late);
+  fabric.send_rtp(55, 58, get_caller_route(late), 10, late.id);
+  fabric.end_call(59, late);
   fabric.run_until(150);
-  expect_exact_call(fabric, first);
+  expect_exact_call(fabric, late);
 }
 
 TEST_F(MissingEvidenceTest, DroppedUpdatesDoNotConfirmABinding) {
