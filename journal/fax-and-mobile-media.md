@@ -17,7 +17,7 @@ Interleaving, robust sorting and several channels are not supported. AMR-WB is f
 
 A stored block names its keys in a fixed structure with a key identifier of 4 bytes. A longer identifier is therefore skipped instead of compared, since the tag
 identifies the key anyway, and such keys are used only for playing. Without a tag, a wrong key gives noise and no error. So the key must be the only such key
-in the sender's own SDP section, and the receiver's SDP must have one too. SEED and ARIA were not built: no peer or recording was available to check them.
+in the sender's own SDP section, and the receiver's SDP must have one too. SEED and ARIA have no peer or recording to check them. Their test packets are from a separate implementation that reproduces the vectors of RFC 5669 and 8269.
 
 ## T.38: when is the outcome computed?
 

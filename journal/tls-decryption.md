@@ -34,6 +34,11 @@ Wrong guesses:
   coverage that attribution reads, if a segment was lost or a call between the hosts is in progress. To be in time for that, the wait for a reordered segment fell from 500 ms to 50 ms.
 - **Only the search for an unknown session needs a budget.** A peer can follow its own handshake with 40 forged records per packet, each of which started a resynchronization.
 
+## CBC and CCM
+
+The suites come from OpenSSL's own table, in place of a list of numbers. Neither mode reveals the record number, so both search a window as ChaCha20 does. A CBC record is tried
+with encrypt-then-MAC and without, because the hello messages can be missing. CCM is not tried for a connection whose suite is unknown: that would about double every search.
+
 ## HEP copies
 
 Deriving their packets on the sniffer would keep `packet_count` equal to the file's, but a sniffer cannot know that another node captured or decrypted the message. The dump writer can, and it also

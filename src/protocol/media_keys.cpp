@@ -3,6 +3,8 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 
+#include <algorithm>
+
 #include "protocol/text.h"
 
 namespace callcap {
@@ -10,16 +12,23 @@ namespace {
 
 // Returns a key without a size for an unknown suite.
 SrtpKey make_suite_key(std::string_view suite) {
+  // Only the drafts of RFC 8269 have names for SDP.
+  if (suite == "AEAD_ARIA_128_GCM") return {16, 16};
+  if (suite == "AEAD_ARIA_256_GCM") return {32, 16};
+  if (suite == "SEED_128_CCM_80") return {16, 10};
+  if (suite == "SEED_128_GCM_96") return {16, 12};
   if (suite == "AEAD_AES_128_GCM") return {16, 16};
   if (suite == "AEAD_AES_256_GCM") return {32, 16};
   if (suite == "AEAD_AES_128_GCM_8") return {16, 8};
   if (suite == "AEAD_AES_256_GCM_8") return {32, 8};
   const uint8_t tag_size = suite.ends_with("_HMAC_SHA1_80") ? 10 : suite.ends_with("_HMAC_SHA1_32") ? 4 : 0;
   if (tag_size == 0 && !suite.ends_with("_NULL_AUTH")) return {};
-  if (suite.starts_with("AES_CM_128") || suite.starts_with("F8_128") || suite.starts_with("NULL_"))
-    return {16, tag_size};
-  if (suite.starts_with("AES_192_CM") || suite.starts_with("AES_CM_192")) return {24, tag_size};
-  if (suite.starts_with("AES_256_CM") || suite.starts_with("AES_CM_256")) return {32, tag_size};
+  const auto has_prefix = [&](std::initializer_list<std::string_view> prefixes) {
+    return std::ranges::any_of(prefixes, [&](std::string_view prefix) { return suite.starts_with(prefix); });
+  };
+  if (has_prefix({"AES_CM_128", "F8_128", "NULL_", "ARIA_128_CTR", "SEED_CTR_128"})) return {16, tag_size};
+  if (has_prefix({"AES_192_CM", "AES_CM_192", "ARIA_192_CTR"})) return {24, tag_size};
+  if (has_prefix({"AES_256_CM", "AES_CM_256", "ARIA_256_CTR"})) return {32, tag_size};
   return {};
 }
 
@@ -33,6 +42,12 @@ bool has_session_parameter(std::string_view parameters, std::string_view name) {
 
 SdesKey make_empty_key(std::string_view suite, std::string_view session_parameters) {
   SdesKey sdes{make_suite_key(suite)};
+  if (suite.starts_with("ARIA_") || suite.starts_with("AEAD_ARIA_")) sdes.variant = SrtpVariant::kAria;
+  if (suite.starts_with("SEED_CTR")) sdes.variant = SrtpVariant::kSeed;
+  if (suite.starts_with("SEED_128")) {
+    sdes.variant = suite.starts_with("SEED_128_CCM") ? SrtpVariant::kSeedCcm : SrtpVariant::kSeedGcm;
+    return sdes;
+  }
   if (sdes.key.is_gcm()) return sdes;
   if (suite.starts_with("F8_")) sdes.variant = SrtpVariant::kF8;
   if (suite.starts_with("NULL_") || has_session_parameter(session_parameters, "UNENCRYPTED_SRTP"))
@@ -49,8 +64,10 @@ bool parse_key_parameters(std::string_view parameters, SdesKey& sdes) {
   std::string encoded(text::take_until(parameters, '|'));
   std::erase(encoded, '\\');
   std::string bytes;
-  if (key.cipher_key_size == 0 || !absl::Base64Unescape(encoded, &bytes) ||
-      bytes.size() != key.cipher_key_size + key.get_salt_size())
+  if (key.cipher_key_size == 0 || !absl::Base64Unescape(encoded, &bytes)) return false;
+  // RFC 5669 does not say whether the master salt of its AEAD suites is as short as their session salt.
+  const size_t salt_size = bytes.size() - key.cipher_key_size;
+  if (salt_size != key.get_salt_size() && (salt_size != 12 || sdes.variant < SrtpVariant::kSeedCcm))
     return false;
   std::ranges::copy(bytes, key.key_and_salt.begin());
   parameters.remove_prefix(parameters.find('|') + 1);

@@ -7,13 +7,17 @@
 
 namespace callcap {
 
-// How a suite with HMAC-SHA1 differs from AES-CTR. A stored block uses only kStandard.
+// How a suite differs from AES-GCM, or from AES-CTR with HMAC-SHA1. A stored block uses only kStandard.
 enum class SrtpVariant : uint8_t {
   kStandard,
   kF8,
   kUnencrypted,
   // libsrtp 2.5 derives the session keys of AES-192 with AES-256, contrary to RFC 6188.
   kLibsrtpAes192,
+  kAria,  // RFC 8269.
+  kSeed,  // RFC 5669, like the next two.
+  kSeedCcm,
+  kSeedGcm,
 };
 
 struct SdesKey {

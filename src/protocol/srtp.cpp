@@ -9,15 +9,16 @@
 namespace callcap {
 namespace {
 
-const EVP_CIPHER* get_cipher(size_t key_size, bool is_gcm) {
+const EVP_CIPHER* get_cipher(size_t key_size, bool is_gcm, bool is_aria = false) {
   static const auto ciphers = [] {
     std::vector<const EVP_CIPHER*> result;
-    for (const char* name :
-         {"AES-128-ECB", "AES-192-ECB", "AES-256-ECB", "AES-128-GCM", "AES-192-GCM", "AES-256-GCM"})
-      result.push_back(EVP_CIPHER_fetch(nullptr, name, nullptr));
+    for (const std::string family : {"AES", "ARIA"}) {
+      for (const char* suffix : {"-128-ECB", "-192-ECB", "-256-ECB", "-128-GCM", "-192-GCM", "-256-GCM"})
+        result.push_back(EVP_CIPHER_fetch(nullptr, (family + suffix).c_str(), nullptr));
+    }
     return new std::vector(result);
   }();
-  return (*ciphers)[key_size / 8 - 2 + 3 * is_gcm];
+  return (*ciphers)[key_size / 8 - 2 + 3 * is_gcm + 6 * is_aria];
 }
 
 }  // namespace
@@ -26,8 +27,7 @@ SrtpCipher::SrtpCipher(const SrtpKey& key, SrtpVariant variant, uint8_t long_mki
     : key_(key), variant_(variant), long_mki_size_(long_mki_size) {
   enum Label : uint8_t { kCipherKey, kAuthenticationKey, kSalt };
   const size_t master_key_size = variant == SrtpVariant::kLibsrtpAes192 ? 32 : key.cipher_key_size;
-  CALLCAP_CHECK(EVP_EncryptInit_ex2(context_.get(), get_cipher(master_key_size, false),
-                                    key.key_and_salt.data(), nullptr, nullptr));
+  set_cipher_key(key.key_and_salt.data(), master_key_size, /*is_gcm=*/false);
   const auto derive_key = [&](Label label, size_t size) {
     constexpr size_t kLabelOffset = 7;
     Block counter{};
@@ -37,7 +37,7 @@ SrtpCipher::SrtpCipher(const SrtpKey& key, SrtpVariant variant, uint8_t long_mki
     apply_keystream(counter, {result.data(), size}, result.data());
     return result;
   };
-  std::copy_n(derive_key(kSalt, key.get_salt_size()).begin(), salt_.size(), salt_.begin());
+  std::copy_n(derive_key(kSalt, get_session_salt_size()).begin(), salt_.size(), salt_.begin());
   for (const auto& [hash, pad] : {std::pair(&inner_hash_, 0x36), {&outer_hash_, 0x5c}}) {
     auto padded_key = derive_key(kAuthenticationKey, SHA_DIGEST_LENGTH);
     for (uint8_t& byte : padded_key) byte ^= pad;
@@ -45,8 +45,7 @@ SrtpCipher::SrtpCipher(const SrtpKey& key, SrtpVariant variant, uint8_t long_mki
     SHA1_Update(hash, padded_key.data(), padded_key.size());
   }
   const auto cipher_key = derive_key(kCipherKey, key.cipher_key_size);
-  CALLCAP_CHECK(EVP_EncryptInit_ex2(context_.get(), get_cipher(key.cipher_key_size, key.is_gcm()),
-                                    cipher_key.data(), nullptr, nullptr));
+  set_cipher_key(cipher_key.data(), key.cipher_key_size, key.is_gcm());
   if (variant != SrtpVariant::kF8) return;
   Block iv_key;
   for (size_t index = 0; index < iv_key.size(); ++index)
@@ -56,17 +55,26 @@ SrtpCipher::SrtpCipher(const SrtpKey& key, SrtpVariant variant, uint8_t long_mki
                                     nullptr, nullptr));
 }
 
+void SrtpCipher::set_cipher_key(const uint8_t* key, size_t size, bool is_gcm) {
+  if (variant_ >= SrtpVariant::kSeed) {
+    seed_.emplace(key);
+    return;
+  }
+  CALLCAP_CHECK(EVP_EncryptInit_ex2(context_.get(), get_cipher(size, is_gcm, variant_ == SrtpVariant::kAria),
+                                    key, nullptr, nullptr));
+}
+
 bool SrtpCipher::decrypt_body(const RtpFixedHeader& header, uint32_t index, ByteView body,
                               uint8_t* plaintext) {
   if (body.size() < get_trailer_size()) return false;
   const ByteView ciphertext = body.first(body.size() - get_trailer_size());
   const uint8_t* trailer = body.data() + ciphertext.size();
-  if (std::memcmp(key_.mki.data(), trailer + (key_.is_gcm() ? key_.tag_size : 0), key_.mki_size) != 0)
+  if (std::memcmp(key_.mki.data(), trailer + (is_aead() ? key_.tag_size : 0), key_.mki_size) != 0)
     return false;
-  if (key_.is_gcm()) {
+  if (is_aead()) {
     Block tag{};
     std::copy_n(trailer, key_.tag_size, tag.begin());
-    return run_gcm(header, index, ciphertext, plaintext, tag, /*encrypts=*/false);
+    return run_aead(header, index, ciphertext, plaintext, tag, /*encrypts=*/false);
   }
   transform_body(header, index, ciphertext, plaintext);
   return std::memcmp(finish_tag(hash_packet(header, ciphertext), index).data(),
@@ -76,9 +84,9 @@ bool SrtpCipher::decrypt_body(const RtpFixedHeader& header, uint32_t index, Byte
 void SrtpCipher::encrypt_body(const RtpFixedHeader& header, uint32_t index, ByteView plaintext,
                               uint8_t* body) {
   uint8_t* trailer = body + plaintext.size();
-  if (key_.is_gcm()) {
+  if (is_aead()) {
     Block tag{};
-    CALLCAP_CHECK(run_gcm(header, index, plaintext, body, tag, /*encrypts=*/true));
+    CALLCAP_CHECK(run_aead(header, index, plaintext, body, tag, /*encrypts=*/true));
     std::copy_n(key_.mki.begin(), key_.mki_size, std::copy_n(tag.begin(), key_.tag_size, trailer));
     return;
   }
@@ -92,8 +100,8 @@ std::optional<uint32_t> SrtpCipher::find_index(const RtpFixedHeader& header, Byt
   const SHA_CTX hash = hash_packet(header, body.first(body.size() - get_trailer_size()));
   Bytes plaintext(body.size());
   for (uint32_t index = load_be16(&header[2]); index >> 16 < kMaxRolloverCount; index += 1 << 16) {
-    const bool may_match = key_.is_gcm() || std::memcmp(finish_tag(hash, index).data(),
-                                                        body.last(key_.tag_size).data(), key_.tag_size) == 0;
+    const bool may_match = is_aead() || std::memcmp(finish_tag(hash, index).data(),
+                                                    body.last(key_.tag_size).data(), key_.tag_size) == 0;
     if (may_match && decrypt_body(header, index, body, plaintext.data())) return index;
   }
   return std::nullopt;
@@ -105,8 +113,8 @@ SrtpCipher::Block SrtpCipher::make_iv(const RtpFixedHeader& header, uint32_t ind
   const auto add_word = [&](size_t offset, uint32_t word) {
     store_unaligned(&iv[offset], load_unaligned<uint32_t>(&iv[offset]) ^ word);
   };
-  add_word(key_.get_salt_size() - kSsrcAndIndexSize, load_unaligned<uint32_t>(&header[kSsrcOffset]));
-  add_word(key_.get_salt_size() - sizeof(index), __builtin_bswap32(index));
+  add_word(get_session_salt_size() - kSsrcAndIndexSize, load_unaligned<uint32_t>(&header[kSsrcOffset]));
+  add_word(get_session_salt_size() - sizeof(index), __builtin_bswap32(index));
   return iv;
 }
 
@@ -127,8 +135,12 @@ void SrtpCipher::apply_keystream(Block counter, ByteView input, uint8_t* output)
     for (int offset = 0; offset < padded_size; offset += sizeof(Block))
       store_unaligned(&keystream[offset],
                       first_counter | Words{0, uint64_t{__builtin_bswap16(block_index++)} << 48});
-    CALLCAP_CHECK(
-        EVP_EncryptUpdate(context_.get(), keystream.data(), &padded_size, keystream.data(), padded_size));
+    if (seed_) {
+      seed_->encrypt_blocks(std::span(keystream).first(padded_size));
+    } else {
+      CALLCAP_CHECK(
+          EVP_EncryptUpdate(context_.get(), keystream.data(), &padded_size, keystream.data(), padded_size));
+    }
     output = std::ranges::transform(input, keystream, output, std::bit_xor()).out;
     input = input.subspan(size);
   }
@@ -185,10 +197,22 @@ SrtpCipher::Digest SrtpCipher::finish_tag(SHA_CTX packet_hash, uint32_t index) c
   return digest;
 }
 
-bool SrtpCipher::run_gcm(const RtpFixedHeader& header, uint32_t index, ByteView input, uint8_t* output,
-                         Block& tag, bool encrypts) {
+bool SrtpCipher::run_aead(const RtpFixedHeader& header, uint32_t index, ByteView input, uint8_t* output,
+                          Block& tag, bool encrypts) {
   EVP_CIPHER_CTX* context = context_.get();
   const int offset = copy_extension(header, input, output);
+  if (seed_) {
+    Bytes additional_data(header.begin(), header.end());
+    additional_data.insert(additional_data.end(), input.begin(), input.begin() + offset);
+    const Block nonce = make_iv(header, index);
+    const Block computed_tag =
+        variant_ == SrtpVariant::kSeedGcm
+            ? seed_->run_gcm(nonce.data(), additional_data, input.subspan(offset), output + offset, encrypts)
+            : seed_->run_ccm(nonce.data(), additional_data, input.subspan(offset), output + offset, encrypts,
+                             key_.tag_size);
+    if (encrypts) tag = computed_tag;
+    return std::memcmp(tag.data(), computed_tag.data(), key_.tag_size) == 0;
+  }
   int size = 0;
   return EVP_CipherInit_ex2(context, nullptr, nullptr, make_iv(header, index).data(), encrypts, nullptr) &&
          EVP_CipherUpdate(context, nullptr, &size, header.data(), header.size()) &&

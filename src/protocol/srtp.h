@@ -7,6 +7,7 @@
 
 #include "protocol/media_keys.h"
 #include "protocol/media_packet.h"
+#include "protocol/seed_cipher.h"
 
 namespace callcap {
 
@@ -17,8 +18,8 @@ inline uint32_t extend_sequence_number(const RtpFixedHeader& header, uint32_t re
   return reference_index + static_cast<int16_t>(load_be16(&header[2]) - reference_index);
 }
 
-// SRTP with one master key (RFC 3711, 6188 and 7714). A "body" is all that follows the fixed header, and an
-// "index" is an extended sequence number. One thread uses an object at a time.
+// SRTP with one master key (RFC 3711, 5669, 6188, 7714 and 8269). A "body" is all that follows the fixed
+// header, and an "index" is an extended sequence number. One thread uses an object at a time.
 class SrtpCipher {
  public:
   // 23 hours of packets of 20 ms.
@@ -45,6 +46,9 @@ class SrtpCipher {
   using Context = std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)>;
   using Digest = std::array<uint8_t, SHA_DIGEST_LENGTH>;
 
+  bool is_aead() const { return key_.is_gcm() || variant_ >= SrtpVariant::kSeedCcm; }
+  size_t get_session_salt_size() const { return is_aead() ? 12 : 14; }
+  void set_cipher_key(const uint8_t* key, size_t size, bool is_gcm);
   Block make_iv(const RtpFixedHeader& header, uint32_t index) const;
   // Copies the unencrypted start of `input`, and returns its size.
   static size_t copy_extension(const RtpFixedHeader& header, ByteView input, uint8_t* output);
@@ -55,14 +59,15 @@ class SrtpCipher {
   SHA_CTX hash_packet(const RtpFixedHeader& header, ByteView ciphertext) const;
   Digest finish_tag(SHA_CTX packet_hash, uint32_t index) const;
   // Writes or verifies `tag`.
-  bool run_gcm(const RtpFixedHeader& header, uint32_t index, ByteView input, uint8_t* output, Block& tag,
-               bool encrypts);
+  bool run_aead(const RtpFixedHeader& header, uint32_t index, ByteView input, uint8_t* output, Block& tag,
+                bool encrypts);
 
   SrtpKey key_;
   SrtpVariant variant_;
   uint8_t long_mki_size_;
   Context context_{EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free};
   Context f8_iv_context_{nullptr, EVP_CIPHER_CTX_free};
+  std::optional<SeedCipher> seed_;  // In place of `context_`.
   Block salt_{};
   SHA_CTX inner_hash_{};
   SHA_CTX outer_hash_{};

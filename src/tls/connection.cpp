@@ -20,8 +20,8 @@ constexpr size_t kSessionIdOffset = kRandomOffset + sizeof(Random);
 constexpr uint8_t kClientHandshakeRecordCount = 3;
 // The same, EncryptedExtensions, CertificateRequest and the further records of a long certificate chain.
 constexpr uint8_t kServerHandshakeRecordCount = 8;
-// With SHA-256 and SHA-384.
-constexpr std::array<size_t, 2> kFinishedRecordSizes = {58, 74};
+// With CCM_8, SHA-256 and SHA-384.
+constexpr std::array<size_t, 3> kFinishedRecordSizes = {50, 58, 74};
 // A smaller record holds no SIP message, so the engine would ignore it.
 constexpr size_t kMinPassedRecordSize = 150;
 constexpr Duration kKeyTimeout = 5 * kSecond;
@@ -33,8 +33,6 @@ bool starts_with_hello(ByteView handshake, HandshakeType type) {
   return handshake.size() >= kSessionIdOffset && handshake[0] == type && handshake[1] == 0 &&
          handshake[4] == 3 && handshake[5] <= 3;
 }
-
-bool is_tls13_suite(uint16_t suite_id) { return suite_id >> 8 == 0x13; }
 
 // A message over WebSocket may lack the header, which a TCP stream needs.
 void add_content_length(std::string& text) {
@@ -100,7 +98,7 @@ bool Connection::has_unsupported_suite(const KeyStore& keys) const {
   const SessionSecrets* secrets =
       session_.suite_id == 0 ? keys.find_secrets(session_.client_random) : nullptr;
   const uint16_t suite_id = (secrets ? secrets->session : session_).suite_id;
-  return suite_id != 0 && !find_cipher(suite_id);
+  return suite_id != 0 && !find_cipher_suite(suite_id);
 }
 
 void Connection::add_record(size_t sender, Record record, ConnectionContext& context) {
@@ -114,7 +112,8 @@ void Connection::add_record(size_t sender, Record record, ConnectionContext& con
     return;
   }
   const bool may_be_handshake = count_handshake_record(sender, record);
-  const bool is_unsupported = has_unsupported_suite(context.search.keys);
+  // The records of TLS 1.2 and 1.3 have the version 3.3.
+  const bool is_unsupported = record.bytes[2] != 3 || has_unsupported_suite(context.search.keys);
   if (!is_unsupported && !may_be_handshake && session_.client_random == Random{}) {
     if (const auto found = flow.decryptor.find_session(record, session_, context.search)) {
       session_ = found->session;

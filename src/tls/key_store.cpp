@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <openssl/evp.h>
 
 #include "protocol/text.h"
 
@@ -26,12 +27,16 @@ std::vector<TrafficKey> SessionSecrets::derive_keys(const Session& captured, boo
       session.server_random != Random{} ? session.server_random : captured.server_random;
   const Secret& secret = traffic_secrets[is_client];
   std::vector<TrafficKey> keys;
-  for (const Cipher cipher : {Cipher::kAes128Gcm, Cipher::kAes256Gcm, Cipher::kChaCha20Poly1305}) {
-    if (suite_id != 0 && find_cipher(suite_id) != cipher) continue;
-    if (secret.size() == (cipher == Cipher::kAes256Gcm ? kSha384Size : kSha256Size))
-      keys.push_back(TrafficKey::from_traffic_secret(cipher, secret));
+  // Each further suite would slow down the search for the keys of a connection.
+  constexpr std::array<uint16_t, 3> kCommonSuiteIds = {0x1301, 0x1302, 0x1303};
+  for (const uint16_t id :
+       suite_id != 0 ? std::span(&suite_id, 1) : std::span<const uint16_t>(kCommonSuiteIds)) {
+    const CipherSuite* suite = find_cipher_suite(id);
+    if (!suite) continue;
+    if (is_tls13_suite(id) && std::ssize(secret) == EVP_MD_get_size(suite->derivation_digest))
+      keys.push_back(TrafficKey::from_traffic_secret(*suite, secret));
     if (!master_secret.empty() && server_random != Random{}) {
-      keys.push_back(TrafficKey::from_master_secret(cipher, master_secret, session.client_random,
+      keys.push_back(TrafficKey::from_master_secret(*suite, master_secret, session.client_random,
                                                     server_random, is_client));
     }
   }

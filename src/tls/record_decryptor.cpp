@@ -10,7 +10,7 @@ constexpr uint8_t kKeyUpdate = 24;
 constexpr int64_t kDerivationCost = 8;
 constexpr int64_t kTls13RecoveryCost = 4;
 constexpr int64_t kTls12RecoveryCost = 48;
-// ChaCha20 needs one trial for each sequence number.
+// A suite without GCM needs one trial for each sequence number.
 constexpr uint64_t kFreeWindowSize = 32;
 // A connection whose session is known may exceed the budget by this much, with small windows.
 constexpr int64_t kMaxExcessTrialCount = 10'000;

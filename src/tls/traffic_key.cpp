@@ -1,33 +1,38 @@
 #include "tls/traffic_key.h"
 
 #include <openssl/core_names.h>
+#include <openssl/err.h>
 #include <openssl/evp.h>
+#include <openssl/hmac.h>
 #include <openssl/kdf.h>
 
 #include <algorithm>
+#include <map>
 
 #include "base/status.h"
+#include "runtime/openssl.h"
 
 namespace callcap::tls {
 namespace {
 
-using enum Cipher;
+using Mode = CipherSuite::Mode;
 
-constexpr size_t kTagSize = 16;
+constexpr size_t kBlockSize = 16;
+constexpr size_t kNonceSize = 12;
 constexpr size_t kExplicitNonceSize = 8;
 constexpr size_t kSaltSize = 4;
 // One connection with a million records per second stays below this limit for 12 days.
 constexpr size_t kRecoveredBitCount = 40;
 
-size_t get_key_size(Cipher cipher) { return cipher == kAes128Gcm ? 16 : 32; }
+size_t get_key_size(const CipherSuite& suite) { return EVP_CIPHER_get_key_length(suite.cipher); }
 
 OSSL_PARAM make_parameter(const char* name, ByteView value) {
   return OSSL_PARAM_construct_octet_string(name, const_cast<uint8_t*>(value.data()), value.size());
 }
 
-void derive_bytes(EVP_KDF* function, Cipher cipher, std::vector<OSSL_PARAM> parameters,
+void derive_bytes(EVP_KDF* function, const CipherSuite& suite, std::vector<OSSL_PARAM> parameters,
                   MutableByteView output) {
-  const char* digest = cipher == kAes256Gcm ? "SHA384" : "SHA256";
+  const char* digest = EVP_MD_get0_name(suite.derivation_digest);
   parameters.push_back(OSSL_PARAM_construct_utf8_string(OSSL_KDF_PARAM_DIGEST, const_cast<char*>(digest), 0));
   parameters.push_back(OSSL_PARAM_construct_end());
   EVP_KDF_CTX* context = EVP_KDF_CTX_new(function);
@@ -36,38 +41,34 @@ void derive_bytes(EVP_KDF* function, Cipher cipher, std::vector<OSSL_PARAM> para
 }
 
 // HKDF-Expand-Label of RFC 8446, section 7.1, with an empty context.
-void expand_label(Cipher cipher, const Secret& secret, std::string_view label, MutableByteView output) {
+void expand_label(const CipherSuite& suite, const Secret& secret, std::string_view label,
+                  MutableByteView output) {
   static EVP_KDF* const function = EVP_KDF_fetch(nullptr, OSSL_KDF_NAME_TLS1_3_KDF, nullptr);
   int mode = EVP_KDF_HKDF_MODE_EXPAND_ONLY;
   derive_bytes(
-      function, cipher,
+      function, suite,
       {OSSL_PARAM_construct_int(OSSL_KDF_PARAM_MODE, &mode), make_parameter(OSSL_KDF_PARAM_KEY, secret),
        make_parameter(OSSL_KDF_PARAM_PREFIX, as_bytes("tls13 ")),
        make_parameter(OSSL_KDF_PARAM_LABEL, as_bytes(label))},
       output);
 }
 
-// Returns this thread's context for the algorithm with `index`. A context for each connection would take more
-// memory than all its other state.
-EVP_CIPHER_CTX* get_context(size_t index) {
-  constexpr std::array kNames = {"AES-128-GCM", "AES-256-GCM", "ChaCha20-Poly1305", "AES-128-ECB",
-                                 "AES-256-ECB"};
-  using Context =
-      std::unique_ptr<EVP_CIPHER_CTX, decltype([](auto* context) { EVP_CIPHER_CTX_free(context); })>;
-  thread_local std::array<Context, kNames.size()> contexts;
-  Context& context = contexts[index];
+// Returns this thread's context for `cipher`. A context for each connection would take more memory than all
+// its other state.
+EVP_CIPHER_CTX* get_context(const EVP_CIPHER* cipher) {
+  thread_local std::map<const EVP_CIPHER*, OpenSslPointer<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free>> contexts;
+  auto& context = contexts[cipher];
   if (!context) {
     context.reset(EVP_CIPHER_CTX_new());
-    CALLCAP_CHECK(context && EVP_CipherInit_ex2(context.get(), EVP_get_cipherbyname(kNames[index]), nullptr,
-                                                nullptr, 0, nullptr));
+    CALLCAP_CHECK(context && EVP_CipherInit_ex2(context.get(), cipher, nullptr, nullptr, 0, nullptr));
   }
   return context.get();
 }
 
 // Starts an authenticated encryption or decryption, and processes all of `input`.
-EVP_CIPHER_CTX* run_cipher(Cipher cipher, const uint8_t* key, const uint8_t* nonce, ByteView additional_data,
-                           ByteView input, Bytes& output, bool encrypts) {
-  EVP_CIPHER_CTX* context = get_context(static_cast<size_t>(cipher));
+EVP_CIPHER_CTX* run_cipher(const EVP_CIPHER* cipher, const uint8_t* key, const uint8_t* nonce,
+                           ByteView additional_data, ByteView input, Bytes& output, bool encrypts) {
+  EVP_CIPHER_CTX* context = get_context(cipher);
   output.resize(input.size());
   int size = 0;
   CALLCAP_CHECK(
@@ -75,6 +76,37 @@ EVP_CIPHER_CTX* run_cipher(Cipher cipher, const uint8_t* key, const uint8_t* non
       EVP_CipherUpdate(context, nullptr, &size, additional_data.data(), additional_data.size()) &&
       (input.empty() || EVP_CipherUpdate(context, output.data(), &size, input.data(), input.size())));
   return context;
+}
+
+// CCM needs the tag and the size first. Returns true if `tag` matches.
+bool decrypt_ccm(const EVP_CIPHER* cipher, const uint8_t* key, const uint8_t* nonce, ByteView additional_data,
+                 ByteView input, MutableByteView tag, Bytes& output) {
+  EVP_CIPHER_CTX* context = get_context(cipher);
+  // A null output pointer would mean additional data.
+  output.resize(input.size() + 1);
+  int size = 0;
+  CALLCAP_CHECK(EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_SET_IVLEN, kNonceSize, nullptr) == 1 &&
+                EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_SET_TAG, tag.size(), tag.data()) == 1 &&
+                EVP_DecryptInit_ex2(context, nullptr, key, nonce, nullptr) &&
+                EVP_DecryptUpdate(context, nullptr, &size, nullptr, input.size()) &&
+                EVP_DecryptUpdate(context, nullptr, &size, additional_data.data(), additional_data.size()));
+  const bool is_authentic = EVP_DecryptUpdate(context, output.data(), &size, input.data(), input.size()) == 1;
+  if (!is_authentic) ERR_clear_error();
+  output.pop_back();
+  return is_authentic;
+}
+
+// `input` is an initialization vector and whole blocks. Returns false if the padding is invalid.
+bool decrypt_cbc(const EVP_CIPHER* cipher, const uint8_t* key, ByteView input, Bytes& output) {
+  if (input.size() < 2 * kBlockSize || input.size() % kBlockSize != 0) return false;
+  EVP_CIPHER_CTX* context = get_context(cipher);
+  output.resize(input.size() - kBlockSize);
+  CALLCAP_CHECK(EVP_DecryptInit_ex2(context, nullptr, key, input.data(), nullptr) &&
+                EVP_Cipher(context, output.data(), &input[kBlockSize], output.size()) > 0);
+  const size_t padding_size = output.back() + size_t{1};
+  if (padding_size > output.size()) return false;
+  output.resize(output.size() - padding_size);
+  return true;
 }
 
 __uint128_t to_integer(const std::array<uint8_t, 16>& block) { return std::bit_cast<__uint128_t>(block); }
@@ -97,16 +129,6 @@ std::optional<uint64_t> solve_xor_system(std::span<const __uint128_t> vectors, _
 
 }  // namespace
 
-std::optional<Cipher> find_cipher(uint16_t suite_id) {
-  // The next number is the same suite with AES-256 and SHA-384.
-  constexpr std::array kAes128Suites = {0x009c, 0x009e, 0x00a2, 0x00a8, 0x00aa, 0x00ac,
-                                        0x1301, 0xc02b, 0xc02d, 0xc02f, 0xc031};
-  if (std::ranges::count(kAes128Suites, suite_id) != 0) return kAes128Gcm;
-  if (std::ranges::count(kAes128Suites, suite_id - 1) != 0) return kAes256Gcm;
-  if (suite_id == 0x1303 || (suite_id >= 0xcca8 && suite_id <= 0xccae)) return kChaCha20Poly1305;
-  return std::nullopt;
-}
-
 struct TrafficKey::RecordParts {
   std::array<uint8_t, 12> nonce{};
   absl::InlinedVector<uint8_t, 13> additional_data;
@@ -114,52 +136,63 @@ struct TrafficKey::RecordParts {
   Block tag{};
 };
 
-TrafficKey TrafficKey::from_traffic_secret(Cipher cipher, const Secret& secret) {
+TrafficKey TrafficKey::from_traffic_secret(const CipherSuite& suite, const Secret& secret) {
   TrafficKey key;
-  key.cipher_ = cipher;
+  key.suite_ = &suite;
   key.traffic_secret_ = secret;
-  expand_label(cipher, secret, "key", std::span(key.key_).first(get_key_size(cipher)));
-  expand_label(cipher, secret, "iv", key.initialization_vector_);
+  expand_label(suite, secret, "key", std::span(key.key_).first(get_key_size(suite)));
+  expand_label(suite, secret, "iv", key.initialization_vector_);
   return key;
 }
 
-TrafficKey TrafficKey::from_master_secret(Cipher cipher, const Secret& secret, const Random& client_random,
-                                          const Random& server_random, bool is_client) {
+TrafficKey TrafficKey::from_master_secret(const CipherSuite& suite, const Secret& secret,
+                                          const Random& client_random, const Random& server_random,
+                                          bool is_client) {
   static EVP_KDF* const function = EVP_KDF_fetch(nullptr, OSSL_KDF_NAME_TLS1_PRF, nullptr);
   TrafficKey key;
-  key.cipher_ = cipher;
-  const size_t key_size = get_key_size(cipher);
-  const size_t vector_size = key.has_explicit_nonce() ? kSaltSize : key.initialization_vector_.size();
+  key.suite_ = &suite;
+  const size_t key_size = get_key_size(suite);
+  const size_t mac_key_size = key.is_cbc() ? suite.tag_size : 0;
+  const size_t vector_size = key.has_explicit_nonce() ? kSaltSize : kNonceSize;
   const std::string seed =
       std::string("key expansion").append(as_text(server_random)).append(as_text(client_random));
-  Bytes block(2 * (key_size + vector_size));
+  Bytes block(2 * (mac_key_size + key_size + vector_size));
   derive_bytes(
-      function, cipher,
+      function, suite,
       {make_parameter(OSSL_KDF_PARAM_SECRET, secret), make_parameter(OSSL_KDF_PARAM_SEED, as_bytes(seed))},
       block);
-  std::copy_n(&block[is_client ? 0 : key_size], key_size, key.key_.begin());
-  std::copy_n(&block[2 * key_size + (is_client ? 0 : vector_size)], vector_size,
-              key.initialization_vector_.begin());
+  // The block has each part for the client, and then for the server.
+  const uint8_t* next = block.data();
+  const auto take_part = [&](size_t size, uint8_t* output) {
+    std::copy_n(next + (is_client ? 0 : size), size, output);
+    next += 2 * size;
+  };
+  key.mac_key_.resize(mac_key_size);
+  take_part(mac_key_size, key.mac_key_.data());
+  take_part(key_size, key.key_.data());
+  take_part(vector_size, key.initialization_vector_.data());
   return key;
 }
 
 TrafficKey TrafficKey::derive_next_key() const {
   Secret secret(traffic_secret_.size());
-  expand_label(cipher_, traffic_secret_, "traffic upd", secret);
-  TrafficKey key = from_traffic_secret(cipher_, secret);
+  expand_label(*suite_, traffic_secret_, "traffic upd", secret);
+  TrafficKey key = from_traffic_secret(*suite_, secret);
   key.generation_ = generation_ + 1;
   return key;
 }
 
 size_t TrafficKey::get_overhead() const {
-  return kHeaderSize + kTagSize + (is_tls13() ? 1 : has_explicit_nonce() ? kExplicitNonceSize : 0);
+  // An initialization vector, and the last byte of the padding.
+  if (is_cbc()) return kHeaderSize + suite_->tag_size + kBlockSize + 1;
+  return kHeaderSize + suite_->tag_size + (is_tls13() ? 1 : has_explicit_nonce() ? kExplicitNonceSize : 0);
 }
 
 TrafficKey::RecordParts TrafficKey::split_record(ByteView record, uint64_t sequence_number) const {
   const auto number = std::bit_cast<std::array<uint8_t, 8>>(__builtin_bswap64(sequence_number));
   RecordParts parts{.nonce = initialization_vector_,
-                    .ciphertext = record.first(record.size() - kTagSize).subspan(kHeaderSize),
-                    .tag = load_unaligned<Block>(&record[record.size() - kTagSize])};
+                    .ciphertext = record.first(record.size() - suite_->tag_size).subspan(kHeaderSize)};
+  std::ranges::copy(record.last(suite_->tag_size), parts.tag.begin());
   const ByteView variable_part = has_explicit_nonce() ? parts.ciphertext : number;
   for (size_t index = 0; index < number.size(); ++index)
     parts.nonce[kSaltSize + index] ^= variable_part[index];
@@ -173,17 +206,51 @@ TrafficKey::RecordParts TrafficKey::split_record(ByteView record, uint64_t seque
 }
 
 bool TrafficKey::decrypt_parts(const RecordParts& parts, Bytes& plaintext) const {
-  EVP_CIPHER_CTX* context = run_cipher(cipher_, key_.data(), parts.nonce.data(), parts.additional_data,
-                                       parts.ciphertext, plaintext, /*encrypts=*/false);
   Block buffer = parts.tag;
+  if (suite_->mode == Mode::kCcm) {
+    return decrypt_ccm(suite_->cipher, key_.data(), parts.nonce.data(), parts.additional_data,
+                       parts.ciphertext, std::span(buffer).first(suite_->tag_size), plaintext);
+  }
+  EVP_CIPHER_CTX* context = run_cipher(suite_->cipher, key_.data(), parts.nonce.data(), parts.additional_data,
+                                       parts.ciphertext, plaintext, /*encrypts=*/false);
   int size = 0;
-  CALLCAP_CHECK(EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_SET_TAG, kTagSize, buffer.data()) == 1);
+  CALLCAP_CHECK(EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_SET_TAG, buffer.size(), buffer.data()) == 1);
   return EVP_DecryptFinal_ex(context, buffer.data(), &size) == 1;
+}
+
+bool TrafficKey::has_valid_mac(ByteView header, uint64_t sequence_number, ByteView data, ByteView mac) const {
+  const auto number = std::bit_cast<std::array<uint8_t, 8>>(__builtin_bswap64(sequence_number));
+  Bytes message(number.begin(), number.end());
+  message.insert(message.end(), header.begin(), header.end());
+  store_be16(&message[message.size() - 2], data.size());
+  message.insert(message.end(), data.begin(), data.end());
+  std::array<uint8_t, EVP_MAX_MD_SIZE> expected;
+  CALLCAP_CHECK(HMAC(suite_->mac_digest, mac_key_.data(), mac_key_.size(), message.data(), message.size(),
+                     expected.data(), nullptr));
+  return std::ranges::equal(mac, std::span(expected).first(mac.size()));
+}
+
+// The hello messages, which select the order of encryption and MAC (RFC 7366), can be missing.
+bool TrafficKey::decrypt_cbc_record(ByteView record, uint64_t sequence_number, Bytes& content) const {
+  const ByteView header = record.first(kHeaderSize), body = record.subspan(kHeaderSize);
+  const size_t mac_size = suite_->tag_size;
+  if (const ByteView encrypted = body.first(body.size() - mac_size);
+      encrypted.size() % kBlockSize == 0 &&
+      has_valid_mac(header, sequence_number, encrypted, body.last(mac_size)))
+    return decrypt_cbc(suite_->cipher, key_.data(), encrypted, content);
+  if (!decrypt_cbc(suite_->cipher, key_.data(), body, content) || content.size() < mac_size) return false;
+  const size_t size = content.size() - mac_size;
+  const bool is_authentic =
+      has_valid_mac(header, sequence_number, ByteView(content).first(size), ByteView(content).subspan(size));
+  content.resize(size);
+  return is_authentic;
 }
 
 std::optional<uint8_t> TrafficKey::decrypt_record(ByteView record, uint64_t sequence_number,
                                                   Bytes& content) const {
-  if (record.size() < get_overhead() || !decrypt_parts(split_record(record, sequence_number), content))
+  if (record.size() < get_overhead() ||
+      !(is_cbc() ? decrypt_cbc_record(record, sequence_number, content)
+                 : decrypt_parts(split_record(record, sequence_number), content)))
     return std::nullopt;
   if (!is_tls13()) return record[0];
   while (!content.empty() && content.back() == 0) content.pop_back();
@@ -195,18 +262,17 @@ std::optional<uint8_t> TrafficKey::decrypt_record(ByteView record, uint64_t sequ
 
 TrafficKey::Block TrafficKey::compute_tag(const RecordParts& parts, ByteView plaintext) const {
   Bytes ciphertext;
-  EVP_CIPHER_CTX* context = run_cipher(cipher_, key_.data(), parts.nonce.data(), parts.additional_data,
+  EVP_CIPHER_CTX* context = run_cipher(suite_->cipher, key_.data(), parts.nonce.data(), parts.additional_data,
                                        plaintext, ciphertext, /*encrypts=*/true);
   Block tag;
   int size = 0;
   CALLCAP_CHECK(EVP_EncryptFinal_ex(context, tag.data(), &size) == 1 &&
-                EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_GET_TAG, kTagSize, tag.data()) == 1);
+                EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_GET_TAG, tag.size(), tag.data()) == 1);
   return tag;
 }
 
 TrafficKey::Block TrafficKey::transform_block(const Block& input, bool encrypts) const {
-  constexpr size_t kFirstBlockCipherIndex = 3;
-  EVP_CIPHER_CTX* context = get_context(kFirstBlockCipherIndex + static_cast<size_t>(cipher_));
+  EVP_CIPHER_CTX* context = get_context(get_key_size(*suite_) == 16 ? EVP_aes_128_ecb() : EVP_aes_256_ecb());
   Block output;
   CALLCAP_CHECK(EVP_CipherInit_ex2(context, nullptr, key_.data(), nullptr, encrypts, nullptr) &&
                 EVP_Cipher(context, output.data(), input.data(), input.size()) > 0);

@@ -73,8 +73,8 @@ TEST(SrtpTest, LeavesAnExtensionInPlainTextAndRejectsAnyChangedByte) {
 }
 
 // The master key and salt are the bytes 1, 2, 3 and so on. The bodies are from libsrtp 2.5, except those of
-// F8 and of standard AES-192, which are from a separate implementation that reproduces the F8 vector of RFC
-// 3711.
+// F8, standard AES-192, SEED and ARIA, which are from a separate implementation that reproduces the vectors
+// of RFC 3711, 5669 and 8269.
 TEST(SrtpTest, DecryptsEachSuiteWithAnAuthenticationTag) {
   const std::string kUnencryptedBody = "7477656e7479206279746573206f662050434d55a00bfc0c097c6e36d9a9";
   const std::tuple<std::string, size_t, std::string, std::string> vectors[] = {
@@ -84,6 +84,17 @@ TEST(SrtpTest, DecryptsEachSuiteWithAnAuthenticationTag) {
       {"AES_192_CM_HMAC_SHA1_80", 38, "", "2f9d3cacd7c657f039e7eafa97e9cfbbfb988c1e8b95bdaf489d9e4a16ae"},
       {"AES_256_CM_HMAC_SHA1_32", 46, "", "05baf6dceead3e62fa4ae907cdeaec2838d6448d91004228"},
       {"F8_128_HMAC_SHA1_80", 30, "", "99222f4ea7584bb2e2a7e5786722889df4bd3fb51ebc0e14092f2564d14d"},
+      {"ARIA_128_CTR_HMAC_SHA1_80", 30, "", "b4dd0271d038cc9365c07ffcb7f04f80df11e9e2d98a0deb6d159c367a94"},
+      {"ARIA_192_CTR_HMAC_SHA1_80", 38, "", "dc5174ba31cf049774dc2d6f2516527d2fdb7aa242a83f20f258334802c2"},
+      {"ARIA_256_CTR_HMAC_SHA1_32", 46, "", "ca7eb819ad883f5658c2d6f540a80cb2e2085f1c64c15066"},
+      {"AEAD_ARIA_128_GCM", 28, "",
+       "ff518871a877c6dc2df8db364d9a3f9df6d51a10b97715c928035dc986defb8c0b6d6a95"},
+      {"AEAD_ARIA_256_GCM", 44, "",
+       "d8fe9986adecdba2c0eae81de50e7b6c6d475fb3961e0893658444d886d0879128cb25fa"},
+      {"SEED_CTR_128_HMAC_SHA1_80", 30, "", "9f7adf39110897f2f6d029bb4737a85f6915359bb8867a11d9e77eab5bc1"},
+      {"SEED_128_CCM_80", 30, "", "568633ebe19dcee081ef59db6f05012e7ce41ed5063227fc4c51ecafde42"},
+      {"SEED_128_GCM_96", 30, "", "8a9ca5b6d7fb343fbab09163708fd9e9d3efcb0be61e01977143bf177150ba6e"},
+      {"SEED_128_GCM_96", 28, "", "589f5f376dd2c748fa2042f27b913fe6c58225014ff57a6515988aed3ab6dc5a"},
       {"NULL_HMAC_SHA1_80", 30, "", kUnencryptedBody},
       {"AES_CM_128_HMAC_SHA1_80", 30, " UNENCRYPTED_SRTCP UNENCRYPTED_SRTP", kUnencryptedBody}};
   const RtpFixedHeader header = {0x80, 0, 0x12, 0x34, 0, 0, 0xa0, 0, 0xca, 0xfe, 0, 1};
@@ -100,6 +111,8 @@ TEST(SrtpTest, DecryptsEachSuiteWithAnAuthenticationTag) {
       plaintexts.emplace_back(as_text(plaintext));
       cipher.encrypt_body(header, 0x1234, plaintext, copy.data());
       EXPECT_EQ(as_text(copy), body) << suite;
+      copy[0] ^= 1;
+      EXPECT_FALSE(cipher.decrypt_body(header, 0x1234, copy, plaintext.data())) << suite;
     }
     EXPECT_EQ(plaintexts, std::vector<std::string>{"twenty bytes of PCMU"}) << suite;
   }

@@ -14,6 +14,7 @@ namespace callcap {
 struct Suite {
   int version = TLS1_3_VERSION;
   const char* name = "TLS_AES_128_GCM_SHA256";
+  uint64_t options = 0;
 };
 
 struct Segment {
@@ -50,7 +51,8 @@ class TestSession {
       contexts_[side].reset(context);
       SSL_CTX_set_min_proto_version(context, suite.version);
       SSL_CTX_set_max_proto_version(context, suite.version);
-      SSL_CTX_set_options(context, SSL_OP_ALLOW_CLIENT_RENEGOTIATION);
+      SSL_CTX_set_options(context, SSL_OP_ALLOW_CLIENT_RENEGOTIATION | suite.options);
+      SSL_CTX_set_security_level(context, 0);
       CALLCAP_CHECK((suite.version == TLS1_3_VERSION ? SSL_CTX_set_ciphersuites : SSL_CTX_set_cipher_list)(
           context, suite.name));
     }

@@ -20,7 +20,16 @@ const Suite kTls13Suites[] = {{TLS1_3_VERSION, "TLS_AES_128_GCM_SHA256"},
                               {TLS1_3_VERSION, "TLS_CHACHA20_POLY1305_SHA256"}};
 const Suite kTls12Suites[] = {{TLS1_2_VERSION, "ECDHE-ECDSA-AES128-GCM-SHA256"},
                               {TLS1_2_VERSION, "ECDHE-ECDSA-AES256-GCM-SHA384"},
-                              {TLS1_2_VERSION, "ECDHE-ECDSA-CHACHA20-POLY1305"}};
+                              {TLS1_2_VERSION, "ECDHE-ECDSA-CHACHA20-POLY1305"},
+                              {TLS1_2_VERSION, "ECDHE-ECDSA-AES128-CCM"},
+                              {TLS1_2_VERSION, "ECDHE-ECDSA-AES256-CCM8"},
+                              {TLS1_2_VERSION, "ECDHE-ECDSA-ARIA128-GCM-SHA256"},
+                              {TLS1_2_VERSION, "ECDHE-ECDSA-AES128-SHA"},
+                              {TLS1_2_VERSION, "ECDHE-ECDSA-AES256-SHA", SSL_OP_NO_ENCRYPT_THEN_MAC},
+                              {TLS1_2_VERSION, "ECDHE-ECDSA-AES128-SHA256", SSL_OP_NO_ENCRYPT_THEN_MAC},
+                              {TLS1_2_VERSION, "ECDHE-ECDSA-AES256-SHA384"}};
+const Suite kTls13CcmSuites[] = {{TLS1_3_VERSION, "TLS_AES_128_CCM_SHA256"},
+                                 {TLS1_3_VERSION, "TLS_AES_128_CCM_8_SHA256"}};
 
 class DecryptorTest : public testing::Test {
  protected:
@@ -92,6 +101,7 @@ class Tls13Test : public SuiteTest {};
 class Tls12Test : public SuiteTest {};
 
 INSTANTIATE_TEST_SUITE_P(Tls13, SuiteTest, testing::ValuesIn(kTls13Suites));
+INSTANTIATE_TEST_SUITE_P(Tls13Ccm, SuiteTest, testing::ValuesIn(kTls13CcmSuites));
 INSTANTIATE_TEST_SUITE_P(Tls12, SuiteTest, testing::ValuesIn(kTls12Suites));
 INSTANTIATE_TEST_SUITE_P(Suites, Tls13Test, testing::ValuesIn(kTls13Suites));
 INSTANTIATE_TEST_SUITE_P(Suites, Tls12Test, testing::ValuesIn(kTls12Suites));
@@ -337,13 +347,15 @@ TEST_P(Tls12Test, FollowsRenegotiation) {
   expect_all_messages();
 }
 
-TEST_F(DecryptorTest, CbcSuiteIsUnsupported) {
-  TestSession session({TLS1_2_VERSION, "ECDHE-ECDSA-AES128-SHA256"});
-  session.connect();
-  session.send_text(kClient, make_message(0));
-  decryptor_.add_keys(session.key_log);
-  add_segments(session.segments);
-  finish_input();
+class UnsupportedSuiteTest : public SuiteTest {};
+INSTANTIATE_TEST_SUITE_P(Suites, UnsupportedSuiteTest,
+                         testing::Values(Suite{TLS1_2_VERSION, "ECDHE-ECDSA-NULL-SHA"},
+                                         Suite{TLS1_1_VERSION, "ECDHE-ECDSA-AES128-SHA"}));
+
+TEST_P(UnsupportedSuiteTest, IsAFailure) {
+  session_.connect();
+  send_messages(1);
+  decrypt_session();
   EXPECT_THAT(list_causes(), ElementsAre(kUnsupported));
 }
 
