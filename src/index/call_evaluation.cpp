@@ -14,6 +14,7 @@
 #include "manifest/possible_gaps.h"
 #include "manifest/restored_records.h"
 #include "manifest/timeouts.h"
+#include "manifest/transfers.h"
 #include "manifest/unstored_capture.h"
 #include "manifest/withheld_packets.h"
 #include "records/conversions.h"
@@ -61,8 +62,12 @@ std::vector<const pb::Record*> parse_records(const RowSet& legs, google::protobu
     }
   }
   remove_restored_duplicates(records);
-  for (pb::Record& fragment : make_claimed_fragments(records))
-    records.push_back(&(*google::protobuf::Arena::CreateMessage<pb::Record>(&arena) = std::move(fragment)));
+  const auto add_records = [&](std::vector<pb::Record> derived_records) {
+    for (pb::Record& record : derived_records)
+      records.push_back(&(*google::protobuf::Arena::CreateMessage<pb::Record>(&arena) = std::move(record)));
+  };
+  add_records(make_claimed_fragments(records));
+  add_records(make_replacement_links(records));
   return records;
 }
 
@@ -78,7 +83,7 @@ Status check_leg_row(const RowSet& legs, const LegId& leg) {
 Status check_call_rows(const RowSet& legs, const Call& call) {
   for (const CallLeg& leg : call.legs) RETURN_IF_ERROR(check_leg_row(legs, leg.id));
   for (const pb::Record* record : call.get_records(pb::Record::kLink)) {
-    if (may_join_legs(record->link()))
+    if (requires_other_row(record->link()))
       RETURN_IF_ERROR(check_leg_row(legs, from_proto(record->link().other())));
   }
   return absl::OkStatus();
@@ -237,6 +242,15 @@ void require_coverage(const Call& call, const std::set<std::string>& nodes, cons
   require_coverage_keys(list_coverage_keys(call, nodes, coverage.time), coverage, evaluation);
 }
 
+// Returns the nodes that were sniffers at `time` or later.
+std::set<std::string> list_sniffers(const Call& call, const CoverageSnapshot& coverage, Timestamp time) {
+  std::set<std::string> nodes;
+  for (const auto& [node, history] : coverage.timelines.get_table(get_timeline(call))) {
+    if (history.membership.end > time) nodes.insert(node);
+  }
+  return nodes;
+}
+
 struct SnifferSelection {
   std::set<std::string> nodes;
   bool is_all = false;
@@ -252,11 +266,7 @@ SnifferSelection select_sniffers(const Call& call, const CoverageSnapshot& cover
     if (summary->covers_window(timeline, window, coverage.time))
       return {summary->list_nodes_with_outages(window)};
   }
-  SnifferSelection selection{.is_all = true};
-  for (const auto& [node, history] : coverage.timelines.get_table(timeline)) {
-    if (history.membership.end > window.start) selection.nodes.insert(node);
-  }
-  return selection;
+  return {list_sniffers(call, coverage, window.start), /*is_all=*/true};
 }
 
 void add_possible_gaps(const RowSet& legs, const Call& call, const CoverageSnapshot& coverage,
@@ -560,6 +570,8 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
       finish_deletion(call, coverage.complete_until, result);
     } else if (result.status.ok()) {
       require_coverage(call, result.nodes, coverage, evaluation);
+      if (!list_unmatched_refer_times(call).empty())
+        require_coverage(call, list_sniffers(call, coverage, call.get_start()), coverage, evaluation);
       const bool lists_possible_gaps = scope == ManifestScope::kPossibleGaps && !call.find_refusal();
       if (lists_possible_gaps)
         require_coverage(call, select_sniffers(call, coverage, 0).nodes, coverage, evaluation);

@@ -35,7 +35,7 @@ bool may_have_lost_rows(const RowSet& legs, TimeRange write_times, const Call& c
            });
   };
   const auto links_to_loss = [&](const pb::Record* record) {
-    return may_join_legs(record->link()) && has_loss(from_proto(record->link().other()));
+    return requires_other_row(record->link()) && has_loss(from_proto(record->link().other()));
   };
   return std::ranges::any_of(call.legs, has_loss, &CallLeg::id) ||
          std::ranges::any_of(call.get_records(pb::Record::kLink), links_to_loss);

@@ -10,6 +10,7 @@
 #include "manifest/standby_nodes.h"
 #include "manifest/takeovers.h"
 #include "manifest/timeouts.h"
+#include "manifest/transfers.h"
 #include "records/conversions.h"
 #include "records/links.h"
 #include "records/receipts.h"
@@ -213,6 +214,13 @@ class GapFinder {
     if (end_.is_open) {
       add_call_gap({end_.time, end_.time + kMaxHiddenDuration}, /*may_hide_leg=*/false, GapReason::kEndMissed,
                    "the end of the call was not captured");
+    }
+  }
+
+  void add_hidden_transfer_gaps() {
+    for (const auto& [node, time] : find_hidden_transfers(call_, table_, std::min(end_.time, window_.end))) {
+      add_call_gap({time, get_hidden_end(true)}, /*may_hide_leg=*/true, GapReason::kSignalingOutage,
+                   fmt::format("{} missed signaling after a REFER, and may have the leg that continues this call", node));
     }
   }
 
@@ -552,6 +560,7 @@ std::vector<pb::ManifestGap> find_gaps_until(const Call& call, const CallEnd& en
   finder.add_binding_gaps();
   finder.add_undecoded_traffic_gaps();
   finder.add_signaling_outage_gaps();
+  finder.add_hidden_transfer_gaps();
   finder.add_relay_outage_gaps();
   // The outage of a node that may not have carried the call needs no entry inside a gap on all nodes.
   finder.add_coverage_gaps(kMaxClockDifference, NodeSelection::kPossible);
@@ -603,6 +612,7 @@ std::vector<pb::ManifestGap> find_input_gaps(const Call& call, const CallEnd& en
   finder.add_coverage_gaps(0, NodeSelection::kPossible);
   finder.add_binding_gaps();
   finder.add_undecoded_traffic_gaps();
+  finder.add_hidden_transfer_gaps();
   finder.add_takeover_gaps();
   if (call.is_start_missed()) {
     finder.add_call_gap({input_range.start - kInactivityTimeout, window.end}, /*may_hide_leg=*/true,

@@ -227,7 +227,7 @@ void add_related_calls(const Call& call, pb::Manifest& manifest) {
   for (const CallLeg& leg : call.legs) listed.insert(leg.id);
   const std::set<uint64_t> resolved_keys = call.find_resolved_gap_keys();
   for (const pb::Record* record : call.get_records(pb::Record::kLink)) {
-    if (record->link().evidence() == kReversedTagsEvidence) continue;
+    if (is_internal_link(record->link())) continue;
     if (resolved_keys.contains(record->link().gap_key())) continue;
     if (!listed.insert(from_proto(record->link().other())).second) continue;
     pb::LinkRecord& related = *manifest.add_related_calls();

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/range_algebra.h"
+#include "manifest/node_outages.h"
 #include "manifest/takeovers.h"
 #include "manifest/timeouts.h"
 #include "records/conversions.h"
@@ -14,39 +15,15 @@ namespace {
 // An INVITE that follows the end of a call by more than this is another call.
 constexpr Duration kMaxRetryDelay = 40 * kSecond;
 
-// The times around a call at which one node did not capture all packets.
-struct NodeOutages {
-  std::string node;
-  CallCoverage coverage;
-  pb::Coverage::Traffic traffic;
-  RangeSet ranges;
-
-  // A node that has had no call can be a standby gateway or proxy.
-  RangeSet find_signaling_outages() const {
-    return traffic != pb::Coverage::MEDIA ? ranges - coverage.get_signaling_ranges() : RangeSet();
-  }
-};
-
 std::vector<NodeOutages> list_outages(const Call& call, const pb::Manifest& manifest,
                                       const CoverageTable& table, Timestamp now) {
-  const TimeRange window = get_possible_gap_window(call, manifest.end(), now);
-  const Timestamp first_covered_time = find_first_covered_time(table);
-  std::vector<NodeOutages> outages;
-  for (const auto& [node, history] : table) {
-    TimeRange membership = {history.membership.start, std::min(history.membership.end, now)};
-    // A standalone node has no registration, and one from before a step back of cluster time has a wrong
-    // time.
-    if (membership.start == 0 || (!history.entries.empty() && history.entries.front().timeline() != 0))
-      membership.start = std::max(membership.start, first_covered_time);
-    if (membership.is_empty()) continue;
-    CallCoverage coverage(table, node, kMaxTimestamp, call.get_shards());
-    RangeSet ranges = coverage.get_captured_ranges()
-                          .get_complement(intersect_ranges(window, membership))
-                          .get_intersection(coverage.get_expected_range(membership));
-    if (!ranges.is_empty())
-      outages.push_back({node, std::move(coverage), find_traffic(history), std::move(ranges)});
-  }
-  return outages;
+  return list_node_outages(table, get_possible_gap_window(call, manifest.end(), now), call.get_shards(), now);
+}
+
+// A node that has had no call can be a standby gateway or proxy.
+RangeSet find_signaling_outages(const NodeOutages& outages, const CoverageTable& table) {
+  return find_traffic(table.at(outages.node)) != pb::Coverage::MEDIA ? outages.get_signaling_outages()
+                                                                     : RangeSet();
 }
 
 RangeSet get_gap_ranges(const pb::Manifest& manifest, const std::string& node) {
@@ -65,12 +42,12 @@ std::vector<pb::ManifestGap> find_hiding_outages(const Call& call, const CallEnd
   // A relay that captures names itself in the records of the call, even if its controller does not.
   RangeSet hidden_leg_times;
   for (const NodeOutages& outages : all_outages)
-    hidden_leg_times.add_ranges(outages.find_signaling_outages());
+    hidden_leg_times.add_ranges(find_signaling_outages(outages, coverage));
   const RangeSet move_times = find_possible_move_times(call, end, coverage);
 
   std::vector<pb::ManifestGap> gaps;
   for (const NodeOutages& outages : all_outages) {
-    const RangeSet signaling_outages = outages.find_signaling_outages();
+    const RangeSet signaling_outages = find_signaling_outages(outages, coverage);
     const RangeSet gap_ranges = get_gap_ranges(manifest, outages.node);
     for (const TimeRange& outage : outages.ranges.get_ranges()) {
       const auto overlaps_outage = [&](const RangeSet& times) {
@@ -130,7 +107,7 @@ std::set<std::string> list_undecided_nodes(const Call& call, const pb::Manifest&
   const std::set<std::string> call_nodes = call.get_nodes();
   std::set<std::string> nodes;
   for (const NodeOutages& outages : list_outages(call, manifest, coverage, now)) {
-    if (outages.traffic != pb::Coverage::SIP && !call_nodes.contains(outages.node))
+    if (find_traffic(coverage.at(outages.node)) != pb::Coverage::SIP && !call_nodes.contains(outages.node))
       nodes.insert(outages.node);
   }
   return nodes;

@@ -324,12 +324,17 @@ void publish_link(TrackerState& state, const Leg& leg, const Leg& other, pb::Lin
 }
 
 void publish_reversed_id(TrackerState& state, const Leg& leg, const LegId& reversed_id) {
-  for (const auto& [row, other] : {std::pair(leg.id, reversed_id), std::pair(reversed_id, leg.id)}) {
-    pb::LinkRecord& link = *state.add_record(row, state.now).mutable_link();
-    link.set_relation(pb::LinkRecord::RELATED);
-    *link.mutable_other() = to_proto(other);
-    link.set_evidence(kReversedTagsEvidence);
-  }
+  publish_internal_link(state, leg.id, reversed_id, kReversedTagsEvidence);
+  publish_internal_link(state, reversed_id, leg.id, kReversedTagsEvidence);
+}
+
+pb::LinkRecord& publish_internal_link(TrackerState& state, const LegId& row, const LegId& other,
+                                      const char* evidence) {
+  pb::LinkRecord& link = *state.add_record(row, state.now).mutable_link();
+  link.set_relation(pb::LinkRecord::RELATED);
+  *link.mutable_other() = to_proto(other);
+  link.set_evidence(evidence);
+  return link;
 }
 
 void publish_gap(TrackerState& state, const Leg& leg, const TimeRange& range, std::string_view reason,

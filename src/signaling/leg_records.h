@@ -21,6 +21,9 @@ void publish_link(TrackerState& state, const Leg& leg, const Leg& other, pb::Lin
                   std::string_view evidence);
 // See kReversedTagsEvidence.
 void publish_reversed_id(TrackerState& state, const Leg& leg, const LegId& reversed_id);
+// Publishes a link only in `row`, whose leg need not exist. See is_internal_link.
+pb::LinkRecord& publish_internal_link(TrackerState& state, const LegId& row, const LegId& other,
+                                      const char* evidence);
 void publish_gap(TrackerState& state, const Leg& leg, const TimeRange& range, std::string_view reason,
                  std::string_view message, std::optional<LegId> holder = std::nullopt);
 // Voids the gaps with `key` in the call that has `leg` at `time`.

@@ -14,7 +14,6 @@
 #include "signaling/previous_calls.h"
 #include "signaling/question_hashes.h"
 #include "signaling/questions.h"
-#include "signaling/removed_parents.h"
 
 namespace callcap::signaling {
 namespace {
@@ -145,6 +144,21 @@ uint8_t get_replaced_party(const TrackerState& state, const Leg& replaced, const
                                                                       : pb::StreamRecord::CALLER;
 }
 
+// The index links `leg` even if no node with the dialog gets the question. Either party can be its caller.
+void publish_replaces_header(TrackerState& state, const Leg& leg, const DialogHashes& dialog) {
+  for (const auto& [id, callee_tag_key, party] :
+       {std::tuple(dialog.from_id, dialog.to_tag_key, pb::StreamRecord::CALLER),
+        std::tuple(dialog.to_id, dialog.from_tag_key, pb::StreamRecord::CALLEE)}) {
+    if (id == leg.id) continue;
+    for (const auto& [row, other, evidence] :
+         {std::tuple(leg.id, id, kReplacingLegEvidence), std::tuple(id, leg.id, kReplacedDialogEvidence)}) {
+      pb::LinkRecord& link = publish_internal_link(state, row, other, evidence);
+      link.set_callee_tag_hash(static_cast<uint32_t>(callee_tag_key));
+      link.set_replaced_party(party);
+    }
+  }
+}
+
 // The replaced dialog can pass other nodes than `leg`, as behind proxies that share the load.
 void announce_replacing_leg(TrackerState& state, const Leg& leg, std::string_view dialog,
                             Timestamp send_time) {
@@ -152,8 +166,9 @@ void announce_replacing_leg(TrackerState& state, const Leg& leg, std::string_vie
   item.set_allocated_replacing_leg(item.release_leg());
   item.set_replaced_dialog(std::string(dialog.substr(0, 2 * kMaxCallIdSize)));
   item.set_replacement_time(send_time);
-  const uint64_t call_id_hash = hash_call_id(remove_sip_parameters(dialog), state.options.hash_key);
-  send_question(state, std::move(item), {call_id_hash}, state.now);
+  const DialogHashes hashes = hash_dialog(state, dialog);
+  send_question(state, std::move(item), {hashes.from_id.call_id_hash}, state.now);
+  publish_replaces_header(state, leg, hashes);
 }
 
 bool has_credentials(const SipMessage& message) {
@@ -237,7 +252,7 @@ void link_new_leg(TrackerState& state, Leg& leg, const SipEvent& event, const In
     relate_legs(state, leg, *joined, "conference");
   for (const Leg* referrer : state.legs.get_link_index().find_legs(
            make_transfer_key(state, event.hop.source.host, event.message.to))) {
-    relate_legs(state, leg, *referrer, "transfer");
+    relate_legs(state, leg, *referrer, kTransferEvidence);
   }
 }
 
@@ -260,13 +275,19 @@ void link_by_refer(TrackerState& state, Leg& leg, const SipEvent& event) {
     if (!header->has_name("refer-to", 'r')) continue;
     state.legs.get_link_index().add_key(leg,
                                         make_transfer_key(state, event.hop.destination.host, header->value));
+    // A transferee can replace the dialog of a REFER that names no other.
+    std::vector<LegId> replaced_ids = {leg.id};
     std::string_view uri_headers = get_sip_uri(header->value);
     for (text::take_until(uri_headers, '?'); !uri_headers.empty();) {
       std::string_view value = text::take_until(uri_headers, '&');
       if (!text::equals_ignoring_case(text::take_until(value, '='), "replaces")) continue;
-      if (const Leg* other = find_named_dialog(state, decode_percent_escapes(value)))
-        relate_legs(state, leg, *other, "transfer");
+      const DialogHashes named = hash_dialog(state, decode_percent_escapes(value));
+      if (const Leg* other = find_named_dialog(state, named, kMaxTimestamp))
+        relate_legs(state, leg, *other, kTransferEvidence);
+      replaced_ids = {named.from_id, named.to_id};
     }
+    if (leg.admission == Admission::kShed) return;
+    for (const LegId& id : replaced_ids) publish_internal_link(state, id, leg.id, kReferEvidence);
     return;
   }
 }
@@ -391,9 +412,7 @@ void link_replacing_leg(TrackerState& state, NodeId sender, const pb::SignalingI
   Leg* replaced = find_named_dialog(state, dialog, item.replacement_time() - kOrderingMargin);
   const LegId id = from_proto(item.replacing_leg());
   // A later call can have the LegId of the dialog.
-  if (!replaced || replaced->call_start > item.time()) return link_to_removed_dialog(state, item);
-  if (replaced->id == id) return;
-  state.removed_legs.add_query();
+  if (!replaced || replaced->call_start > item.time() || replaced->id == id) return;
   Leg* leg = state.open_leg(id);
   if (!leg || leg->has_sip) return;
   leg->last_signaling_time = state.now;

@@ -62,14 +62,4 @@ void link_to_removed_parent(TrackerState& state, const pb::SignalingItem& item) 
   }
 }
 
-void link_to_removed_dialog(TrackerState& state, const pb::SignalingItem& item) {
-  const DialogHashes dialog = read_dialog_hashes(state, item);
-  for (const LegId& id : {dialog.from_id, dialog.to_id}) {
-    const RemovedLegs::Entry* entry = find_removed_leg(state, id.call_id_hash, item.replacement_time());
-    if (!entry || entry->id != id) continue;
-    return publish_past_link(state, item, from_proto(item.replacing_leg()), *entry, pb::LinkRecord::PARENT,
-                             kReplacesEvidence);
-  }
-}
-
 }  // namespace callcap::signaling

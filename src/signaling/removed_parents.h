@@ -11,7 +11,5 @@ void remember_removed_leg(TrackerState& state, const Leg& leg);
 
 // `item` has a `returned_invite` that matches no leg in the table.
 void link_to_removed_parent(TrackerState& state, const pb::SignalingItem& item);
-// `item` has a `replacing_leg` whose dialog matches no leg in the table.
-void link_to_removed_dialog(TrackerState& state, const pb::SignalingItem& item);
 
 }  // namespace callcap::signaling

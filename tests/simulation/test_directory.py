@@ -44,6 +44,5 @@ def test_every_transfer_is_in_the_dump_of_its_call(name, tmp_path):
     assert result["exact_call_count"] == result["call_count"] > 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in docs/known-issues.md")
 def test_call_has_a_gap_while_only_an_unreachable_node_has_its_transfer(tmp_path):
     assert not list_failures([run_plan([make_fault("partition", ["proxy1"], 5, 70)], tmp_path)])

@@ -1,4 +1,4 @@
-#include <gtest/gtest-spi.h>
+#include <absl/strings/str_replace.h>
 
 #include "base/directory_name.h"
 #include "sniffer/rpc_methods.h"
@@ -28,6 +28,18 @@ class QuestionTakeoverTest : public NodeFixture {
     rings["proxy"].packets.emplace(
         cluster->get_time() + 100 * kMillisecond,
         ScheduledPacket{make_udp_frame(source, make_endpoint("198.18.0.2", 5060), as_bytes(invite)),
+                        Direction::kIngress});
+  }
+
+  // Call it after send_call. `uri_headers` are those of the Refer-To URI.
+  void send_refer(const std::string& call_id, const std::string& uri_headers) {
+    std::string refer =
+        absl::StrReplaceAll(make_sip_message(call_id, SipStep::kAck, {}, 2), {{"ACK", "REFER"}});
+    refer.insert(refer.find("CSeq"), fmt::format("Refer-To: <sip:300@example.com{}>\r\n", uri_headers));
+    rings["gateway"].packets.emplace(
+        cluster->get_time() + 3 * kSecond,
+        ScheduledPacket{make_udp_frame(make_endpoint("198.18.9.9", 5060), make_endpoint("198.18.0.1", 5060),
+                                       as_bytes(refer)),
                         Direction::kIngress});
   }
 
@@ -68,16 +80,53 @@ TEST_F(QuestionTakeoverTest, StoredQuestionLinksTheLegAfterItsNodeIsDestroyed) {
   EXPECT_EQ(count_legs_after_destruction(40 * kSecond, kMinute), 2);
 }
 
-TEST_F(QuestionTakeoverTest, KnownIssueNodeWithTheReplacedDialogIsDestroyedWhileTheAskerIsCutOff) {
+TEST_F(QuestionTakeoverTest, LegIsLinkedIfTheNodeWithTheReplacedDialogIsDestroyedWhileTheAskerIsCutOff) {
   start_transfer("proxy");
   cluster->run_for(15 * kSecond);
   get_node("gateway").lose_power();
   cluster->set_node_isolated("proxy", false);
   cluster->run_for(2 * kMinute);
   const pb::Manifest call = find_calls("call").at(0);
-  EXPECT_THAT(call.possible_gaps(),
-              ::testing::Contains(::testing::Property(&pb::ManifestGap::node, "gateway")));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call.legs_size(), 2), "legs_size");
+  ASSERT_EQ(call.legs_size(), 2);
+  EXPECT_EQ(call.legs(1).evidence(), "replaces");
+  EXPECT_EQ(call.legs(1).state().replaced_party(), pb::StreamRecord::CALLER);
+  EXPECT_EQ(find_calls("transfer").at(0).id(), call.id());
+}
+
+TEST_F(QuestionTakeoverTest, LegIsLinkedLongAfterTheCallOfADestroyedNodeWasSealed) {
+  start_transfer("proxy");
+  cluster->run_for(15 * kSecond);
+  get_node("gateway").lose_power();
+  cluster->run_for(10 * kMinute);
+  cluster->set_node_isolated("proxy", false);
+  cluster->run_for(kMinute);
+  EXPECT_EQ(find_calls("call").at(0).legs_size(), 2);
+}
+
+TEST_F(QuestionTakeoverTest, LegIsLinkedAfterTheOtherNodeHasRemovedTheDialog) {
+  start_transfer("proxy");
+  cluster->run_for(10 * kMinute);
+  cluster->set_node_isolated("proxy", false);
+  cluster->run_for(kMinute);
+  EXPECT_EQ(find_calls("call").at(0).legs_size(), 2);
+}
+
+TEST_F(QuestionTakeoverTest, CallHasAGapOnAllNodesUntilAnUnreachableNodeShowsThatItHasNoLegForARefer) {
+  cluster->set_node_isolated("proxy", true);
+  send_call("call", 5 * kSecond);
+  send_call("other", 5 * kSecond);
+  send_refer("other", "?Replaces=call%3Bto-tag%3Dcallee%3Bfrom-tag%3Dfrom-call");
+  cluster->run_for(2 * kMinute);
+  const pb::Manifest call = find_calls("call").at(0);
+  EXPECT_EQ(call.state(), pb::Manifest::SEALED);
+  EXPECT_FALSE(call.is_end_confirmed());
+  for (const char* node : {"proxy", "idle2"})
+    EXPECT_THAT(call.gaps(), ::testing::Contains(::testing::Property(&pb::ManifestGap::node, node)));
+  EXPECT_EQ(find_calls("other").at(0).gaps_size(), 0);
+
+  cluster->set_node_isolated("proxy", false);
+  cluster->run_for(kMinute);
+  expect_complete_call("call");
 }
 
 TEST_F(QuestionTakeoverTest, OnlyAStoreNodeSendsForTheDirectoryAndItSendsForNoSniffer) {

@@ -44,11 +44,6 @@ TEST_F(RemoteLinkingTest, ReplacementThatPrecedesItsDialogInABacklogIsLinked) {
   EXPECT_THAT(get_links("proxy", replacing), ElementsAre("PARENT a81f03c2d9e4 replaces"));
 }
 
-TEST_F(RemoteLinkingTest, ReplacementIsLinkedAfterALongPartition) {
-  send_child_during_partition(replacing, 10 * kMinute);
-  EXPECT_THAT(get_links("proxy", replacing), ElementsAre("PARENT  replaces"));
-}
-
 TEST_F(RemoteLinkingTest, ReturnedLegIsLinkedAfterALongPartition) {
   const Timestamp start = now;
   send_child_during_partition(returned, 10 * kMinute);

@@ -149,7 +149,7 @@ std::vector<std::string> TrackerFixture::get_links(const std::string& node, cons
   for (const pb::Record& record : get_records(node, pb::Record::kLink)) {
     const pb::LinkRecord& link = record.link();
     if (from_proto(record.leg()) != dialog.get_leg() || link.relation() == pb::LinkRecord::CHILD) continue;
-    if (link.evidence() == kReversedTagsEvidence) continue;
+    if (is_internal_link(link)) continue;
     links.push_back(fmt::format("{} {} {}{}", pb::LinkRecord::Relation_Name(link.relation()),
                                 link.other_call_id(), link.evidence(), link.gap_key() == 0 ? "" : " gap"));
   }
