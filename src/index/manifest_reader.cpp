@@ -22,7 +22,8 @@ std::vector<LegId> list_linked_legs(const MergedRow& row) {
   if (!legs.empty())
     legs = list_claimed_streams(select_records(row.values, {pb::Record::kGap, pb::Record::kFragment}));
   for (const pb::Record& record : select_records(row.values, {pb::Record::kLink, pb::Record::kDeletion})) {
-    if (record.has_link() && requires_other_row(record.link())) legs.push_back(from_proto(record.link().other()));
+    if (record.has_link() && requires_other_row(record.link()))
+      legs.push_back(from_proto(record.link().other()));
     for (const auto& leg : record.deletion().linked_legs()) legs.push_back(from_proto(leg.id()));
   }
   return legs;

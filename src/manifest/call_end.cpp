@@ -60,7 +60,7 @@ class CallEndFinder {
     }
     const bool may_follow_media = !end.is_open;
     end.is_open |= has_unpublished_transfer() || has_only_unknown_ends() ||
- !find_hidden_transfers(call_, coverage_, end.time).empty();
+                   !find_hidden_transfers(call_, coverage_, end.time).empty();
     if (may_hide_next_attempt(end)) end = {.time = std::max(end.time, last_media_), .is_open = true};
     end.may_be_silent = is_on_hold() || is_media_elsewhere();
     if (end.time == 0) end = {.time = std::max(call_.get_start(), last_media_), .is_open = true};

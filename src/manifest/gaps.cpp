@@ -219,8 +219,10 @@ class GapFinder {
 
   void add_hidden_transfer_gaps() {
     for (const auto& [node, time] : find_hidden_transfers(call_, table_, std::min(end_.time, window_.end))) {
-      add_call_gap({time, get_hidden_end(true)}, /*may_hide_leg=*/true, GapReason::kSignalingOutage,
-                   fmt::format("{} missed signaling after a REFER, and may have the leg that continues this call", node));
+      add_call_gap(
+          {time, get_hidden_end(true)}, /*may_hide_leg=*/true, GapReason::kSignalingOutage,
+          fmt::format("{} missed signaling after a REFER, and may have the leg that continues this call",
+                      node));
     }
   }
 

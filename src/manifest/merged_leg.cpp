@@ -151,7 +151,8 @@ pb::ManifestLeg merge_leg(const Call& call, const CallLeg& leg) {
   for (const pb::Record* record : leg.records) {
     if (record->leg_state().is_from_relay() || record->expectation().is_from_relay())
       relay_nodes.insert(record->node());
-    if (record->link().relation() == pb::LinkRecord::PARENT && state.replaced_party() == pb::StreamRecord::UNKNOWN)
+    if (record->link().relation() == pb::LinkRecord::PARENT &&
+        state.replaced_party() == pb::StreamRecord::UNKNOWN)
       state.set_replaced_party(record->link().replaced_party());
     if (record->has_leg_state() || record->has_fragment() || record->has_shed()) nodes.insert(record->node());
     // A node that sees no SIP publishes its refusal without numbers.

@@ -5,8 +5,8 @@
 // The transfers of which no single node has seen both dialogs. See journal/transfers.md.
 namespace callcap {
 
-// Returns a PARENT or CHILD link for each Replaces header in `records` that names a dialog in progress, unless a
-// sniffer has linked its leg.
+// Returns a PARENT or CHILD link for each Replaces header in `records` that names a dialog in progress,
+// unless a sniffer has linked its leg.
 std::vector<pb::Record> make_replacement_links(std::span<const pb::Record* const> records);
 
 // Returns the times of the REFER requests for a dialog of `call` after which no node has published an INVITE.
@@ -17,8 +17,8 @@ struct HiddenTransfer {
   Timestamp refer_time = 0;
 };
 
-// Returns the sniffers that missed signaling between such a REFER and `end_time`, and so may have the leg that
-// continues the call. If the call has such a REFER, `coverage` must have the entries of all sniffers.
+// Returns the sniffers that missed signaling between such a REFER and `end_time`, and so may have the leg
+// that continues the call. If the call has such a REFER, `coverage` must have the entries of all sniffers.
 std::vector<HiddenTransfer> find_hidden_transfers(const Call& call, const CoverageTable& coverage,
                                                   Timestamp end_time);
 

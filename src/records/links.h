@@ -19,11 +19,13 @@ inline constexpr char kReplacesEvidence[] = "replaces";
 // The related call began with a REFER in this one, or a REFER in one of them names a dialog of the other.
 inline constexpr char kTransferEvidence[] = "transfer";
 
-// The evidence of the RELATED links for a Replaces header whose dialog the node does not know, in the row of the
-// header's leg and in that of a LegId that the dialog can have. The index links the legs if that row has the dialog.
+// The evidence of the RELATED links for a Replaces header whose dialog the node does not know, in the row of
+// the header's leg and in that of a LegId that the dialog can have. The index links the legs if that row has
+// the dialog.
 inline constexpr char kReplacingLegEvidence[] = "replacing_leg";
 inline constexpr char kReplacedDialogEvidence[] = "replaced_dialog";
-// The evidence of a RELATED link to the leg of a REFER, in the row of the dialog that the new leg would replace.
+// The evidence of a RELATED link to the leg of a REFER, in the row of the dialog that the new leg would
+// replace.
 inline constexpr char kReferEvidence[] = "refer";
 
 inline bool is_replaces_header(const pb::LinkRecord& link) {
@@ -32,7 +34,8 @@ inline bool is_replaces_header(const pb::LinkRecord& link) {
 
 // True if `link` is only evidence for the index, and no entry of `related_calls`.
 inline bool is_internal_link(const pb::LinkRecord& link) {
-  return link.evidence() == kReversedTagsEvidence || link.evidence() == kReferEvidence || is_replaces_header(link);
+  return link.evidence() == kReversedTagsEvidence || link.evidence() == kReferEvidence ||
+         is_replaces_header(link);
 }
 
 // False if `link` only lists another call.
