@@ -333,6 +333,7 @@ void adjust_open_end(const Call& call, const CoverageSnapshot& coverage, CallEnd
 CallEnd evaluate_end(const Call& call, const CoverageSnapshot& coverage, CallEvaluation& evaluation) {
   const CoverageTable& table = coverage.timelines.get_table(get_timeline(call));
   CallEnd end = find_call_end(call, table);
+  open_end_after_hidden_transfer(call, table, end);
   if (end.is_open && find_seal_time(call) == 0) {
     adjust_open_end(call, coverage, end, evaluation);
     postpone_seal(call, coverage, find_unstored_progress(call, end, table), end);

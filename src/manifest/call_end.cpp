@@ -4,7 +4,6 @@
 #include "manifest/held_media.h"
 #include "manifest/standby_nodes.h"
 #include "manifest/timeouts.h"
-#include "manifest/transfers.h"
 #include "records/links.h"
 
 namespace callcap {
@@ -59,8 +58,7 @@ class CallEndFinder {
       }
     }
     const bool may_follow_media = !end.is_open;
-    end.is_open |= has_unpublished_transfer() || has_only_unknown_ends() ||
-                   !find_hidden_transfers(call_, coverage_, end.time).empty();
+    end.is_open |= has_unpublished_transfer() || has_only_unknown_ends();
     if (may_hide_next_attempt(end)) end = {.time = std::max(end.time, last_media_), .is_open = true};
     end.may_be_silent = is_on_hold() || is_media_elsewhere();
     if (end.time == 0) end = {.time = std::max(call_.get_start(), last_media_), .is_open = true};

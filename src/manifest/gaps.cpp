@@ -614,7 +614,6 @@ std::vector<pb::ManifestGap> find_input_gaps(const Call& call, const CallEnd& en
   finder.add_coverage_gaps(0, NodeSelection::kPossible);
   finder.add_binding_gaps();
   finder.add_undecoded_traffic_gaps();
-  finder.add_hidden_transfer_gaps();
   finder.add_takeover_gaps();
   if (call.is_start_missed()) {
     finder.add_call_gap({input_range.start - kInactivityTimeout, window.end}, /*may_hide_leg=*/true,

@@ -109,4 +109,11 @@ std::vector<HiddenTransfer> find_hidden_transfers(const Call& call, const Covera
   return transfers;
 }
 
+void open_end_after_hidden_transfer(const Call& call, const CoverageTable& coverage, CallEnd& end) {
+  if (find_hidden_transfers(call, coverage, end.time).empty()) return;
+  end.is_open = true;
+  end.reason = "capture_lost";
+  end.has_only_captured_ends = false;
+}
+
 }  // namespace callcap

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "manifest/call.h"
+#include "manifest/call_end.h"
 
 // The transfers of which no single node has seen both dialogs. See journal/transfers.md.
 namespace callcap {
@@ -21,5 +21,8 @@ struct HiddenTransfer {
 // that continues the call. If the call has such a REFER, `coverage` must have the entries of all sniffers.
 std::vector<HiddenTransfer> find_hidden_transfers(const Call& call, const CoverageTable& coverage,
                                                   Timestamp end_time);
+
+// The end of a call with a hidden transfer is unknown.
+void open_end_after_hidden_transfer(const Call& call, const CoverageTable& coverage, CallEnd& end);
 
 }  // namespace callcap
