@@ -8,6 +8,7 @@
 #include "findings/bursts.h"
 #include "findings/leg_roles.h"
 #include "findings/outages.h"
+#include "findings/reported_loss.h"
 #include "findings/stream_quality.h"
 #include "records/conversions.h"
 #include "records/quality_windows.h"
@@ -316,10 +317,12 @@ std::optional<Fault> find_added_loss(const CallMedia& call, const pb::MediaHop& 
                                   is_located ? location : "before " + observation.node()));
   finding.set_evidence(fmt::format("{} of {} sequence numbers are missing at {}/{}, outside capture gaps",
                                    lost_count, expected_count, observation.node(), observation.interface()));
-  if (&observation == &hop.reported())
-    finding.set_evidence(fmt::format("the RTCP from {} reports {} of {} packets as lost that passed {}",
-                                     describe_endpoint(hop.destination()), lost_count, expected_count,
-                                     observation.node()));
+  if (&observation == &hop.reported()) {
+    finding.set_evidence(
+        fmt::format("the RTCP from {} reports {} of {} packets as lost that passed {} before its last report",
+                    describe_endpoint(hop.destination()), lost_count, expected_count, observation.node()));
+    finding.mutable_range()->set_end(get_enclosing_range(get_active_times(observation)).end);
+  }
   if (burst && burst->worst_ratio >= 2 * ratio) {
     finding.set_message(fmt::format("{}, and up to {:.0f}% in {}", finding.message(),
                                     100 * burst->worst_ratio, describe_duration(kQualityWindowDuration)));
@@ -339,7 +342,7 @@ std::optional<Fault> find_network_loss(const CallMedia& call, const pb::MediaHop
 
 std::optional<Fault> find_reported_loss(const CallMedia& call, const pb::MediaHop& hop) {
   if (!hop.has_reported()) return std::nullopt;
-  const pb::HopObservation& last = get_last_observation(hop);
+  const pb::HopObservation last = get_reported_part(hop);
   return find_added_loss(call, hop, last, hop.reported(),
                          fmt::format("between {} and {}", last.node(), describe_endpoint(hop.destination())));
 }

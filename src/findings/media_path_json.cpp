@@ -56,7 +56,8 @@ Json make_rtcp_json(const pb::RtcpSummary& rtcp) {
   return {{"report_count", rtcp.report_count()},
           {"report_block_count", rtcp.report_block_count()},
           {"cumulative_lost", rtcp.cumulative_lost()},
-          {"jitter", rtcp.jitter()}};
+          {"jitter", rtcp.jitter()},
+          {"end", rtcp.reception_time() == 0 ? Json() : Json(format_time(rtcp.reception_time()))}};
 }
 
 }  // namespace

@@ -8,6 +8,19 @@
 
 namespace callcap {
 
+pb::HopObservation get_reported_part(const pb::MediaHop& hop) {
+  pb::HopObservation part = get_last_observation(hop);
+  const RangeSet times = get_active_times(part);
+  const RangeSet reported_times = times.get_intersection({0, hop.receiver_rtcp().reception_time()});
+  if (reported_times.is_empty()) return part;
+  const double share = static_cast<double>(get_total_duration(reported_times)) / get_total_duration(times);
+  part.set_packet_count(std::llround(share * part.packet_count()));
+  part.set_network_lost_count(std::llround(share * part.network_lost_count()));
+  part.clear_ranges();
+  for (const TimeRange& range : reported_times.get_ranges()) *part.add_ranges() = to_proto(range);
+  return part;
+}
+
 void add_reported_loss(const pb::Manifest& manifest, const pb::Record& report, pb::MediaHop& hop) {
   // A report can be in transit, and a sender follows an answer or a hold, within this time.
   constexpr Duration kTolerance = kSecond;
@@ -55,12 +68,12 @@ void add_reported_loss(const pb::Manifest& manifest, const pb::Record& report, p
     add_window_loss(known_range, interval.lost_count(), windows);
   }
   if (reported_count <= missing_count) return;
-  const uint64_t added_count = std::min(reported_count - missing_count, last.packet_count());
+  pb::HopObservation& reported = *hop.mutable_reported() = get_reported_part(hop);
+  const uint64_t added_count = std::min(reported_count - missing_count, reported.packet_count());
   for (auto& [start, window] : windows)
     window.set_lost_count(window.lost_count() * added_count / reported_count);
-  pb::HopObservation& reported = *hop.mutable_reported() = last;
-  reported.set_packet_count(last.packet_count() - added_count);
-  reported.set_network_lost_count(last.network_lost_count() + added_count);
+  reported.set_packet_count(reported.packet_count() - added_count);
+  reported.set_network_lost_count(reported.network_lost_count() + added_count);
   merge_windows(windows, reported);
 }
 

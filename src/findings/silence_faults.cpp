@@ -304,6 +304,17 @@ std::string rule_out_silence_suppression(const CallMedia& call, const pb::MediaH
              : "there is no comfort noise, earlier pause or RTCP";
 }
 
+// True if the sender of `hop` can have chosen to send nothing in `silence`, as voicemail does after its
+// greeting, and no RTCP shows whether it has.
+bool may_be_recording(const CallMedia& call, const pb::MediaHop& hop, TimeRange silence) {
+  const HopRtcp rtcp = summarize_rtcp(call, hop.source(), hop.destination());
+  const bool has_unreadable_reports =
+      rtcp.latest.report_count() == 0 && silence.end - rtcp.range.end <= kRtcpTimeoutFactor * rtcp.interval;
+  return hop.range().start() < silence.start && !has_silence_suppression(call, hop) &&
+         (rtcp.range.is_empty() || has_unreadable_reports) &&
+         may_send_media(call, get_opposite(hop.direction()), get_second_half(silence));
+}
+
 // If both directions stop, a new offer may have moved the media to addresses that no node sees.
 bool may_have_moved(const CallMedia& call, const char* direction, TimeRange silence) {
   if (may_send_media(call, get_opposite(direction), get_second_half(silence))) return false;
@@ -363,6 +374,10 @@ std::optional<Fault> find_stopped_party(const CallMedia& call, const char* direc
                                     hop->has_sent() ? "leaving" : "reaching", node));
     finding.set_evidence(
         fmt::format("0 packets in {} without hold or capture gap; {}", describe_duration(duration), reason));
+    if (may_be_recording(call, *hop, silence)) {
+      finding.set_is_uncertain(true);
+      finding.set_message(finding.message() + ", which is no fault if its sender is voicemail that records");
+    }
     return Fault{finding, duration};
   }
   return std::nullopt;

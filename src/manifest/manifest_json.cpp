@@ -138,6 +138,7 @@ Json make_finding_json(const pb::Finding& finding) {
   json["direction"] = finding.direction();
   set_hop(json, finding);
   json["evidence"] = finding.evidence();
+  json["is_certain"] = !finding.is_uncertain();
   return json;
 }
 

@@ -44,14 +44,17 @@ def is_in_frames(text, frames, max_part_count=4):
 
 
 def read_pcapng(path):
-    """Omits each packet that is derived from a HEP copy, as packet_count does, and asserts its origin."""
+    """Omits each packet that is derived from a HEP copy, as packet_count does, and asserts its origin.
+
+    A peer's file lacks the HEP packets, so its derived packets are returned like any other.
+    """
     frames_by_node = defaultdict(list)
     for packet in read_all_pcapng_packets(path):
         node, _, name = packet.interface.partition("/")
-        if not name.endswith("derived-hep"):
+        if name != "derived-hep":
             frames_by_node[node].append(packet.frame)
             yield packet
-        elif name == "derived-hep":  # A peer's file has another name, and lacks the HEP packets.
+        else:
             ip_size, protocol = (20, packet.frame[9]) if packet.frame[0] >> 4 == 4 else (40, packet.frame[6])
             text = packet.frame[ip_size + (20 if protocol == socket.IPPROTO_TCP else 8):]
             assert is_in_frames(text, frames_by_node[node]), f"{path} has no HEP packet with {text}"

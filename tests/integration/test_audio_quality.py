@@ -95,6 +95,19 @@ def test_loss_that_only_the_receiver_reports(duration, count_lost_packets, tmp_p
     assert hop["sent"]["mos"] > 4.3 and hop["reported"]["mos"] < 3.5
 
 
+@pytest.mark.parametrize("last_report_time", [10, 35])
+def test_reported_loss_is_that_of_the_time_until_the_last_report(last_report_time, tmp_path):
+    call = make_call_with_callee_audio(40)
+    call.caller.send_rtp(0, 40)
+    send_reports(call.caller, last_report_time + 1, lambda time: time * 50 * 20 // 100)
+    manifest = call.split_capture(tmp_path)
+    hop = manifest["media_path"][1]
+    assert hop["reported"]["loss_percent"] == pytest.approx(20, abs=0.2)
+    assert get_seconds(hop["receiver_rtcp"]["end"]) == last_report_time
+    assert manifest["findings"][0]["message"].startswith("20.0%")
+    assert get_seconds(manifest["findings"][0]["end"]) == last_report_time
+
+
 def test_report_of_loss_that_the_node_sees_is_not_counted_again(tmp_path):
     call = SyntheticCall(40)
     call.caller.send_rtp(0, 40)
@@ -121,6 +134,20 @@ def test_sender_that_stops_after_a_long_greeting_is_judged_by_its_reports(keeps_
         call.callee.send_report(time, (time if keeps_counting else min(time, 12)) * 50, time * 50)
     findings = list_findings(call.split_capture(tmp_path))
     assert findings == [("one_way_audio", "callee_to_caller")] * keeps_counting
+
+
+@pytest.mark.parametrize("greeting_seconds", [6, 12])
+@pytest.mark.parametrize("has_reports", [False, True])
+def test_stop_that_may_be_voicemail_states_the_doubt(has_reports, greeting_seconds, tmp_path):
+    """See journal/bugs/voicemail-without-rtcp.md. A sender whose reports stop with its RTP has failed."""
+    call = SyntheticCall(40)
+    call.caller.send_rtp(0, 40)
+    call.callee.send_rtp(0, greeting_seconds)
+    for time in range(5, greeting_seconds, 5) if has_reports else ():
+        call.callee.send_report(time, time * 50, time * 50)
+    [finding] = call.split_capture(tmp_path)["findings"]
+    assert (finding["kind"], finding["is_certain"]) == ("one_way_audio", has_reports)
+    assert ("voicemail" in finding["message"]) != has_reports
 
 
 @pytest.mark.parametrize("name", ["hold", "no-audio", "packets-at-hangup", "transfer"])
