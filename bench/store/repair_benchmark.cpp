@@ -1,5 +1,5 @@
-// Measures how fast storage servers rebuild 15+2 chunks if neither disks nor links limit them. Two nodes with
-// the real event loop, TLS and files rebuild from each other, so each sends as much as it receives.
+// Measures how fast storage servers rebuild 15+2 chunks if neither disks nor links limit them. Four nodes
+// with the real event loop, TLS and files rebuild from each other, so each sends as much as it receives.
 #include <fmt/core.h>
 
 #include "benchmark_node.h"
@@ -14,6 +14,7 @@
 namespace callcap {
 namespace {
 
+constexpr size_t kServerCount = 4;
 constexpr size_t kDiskCount = 8;
 constexpr size_t kDataCount = 15;
 constexpr size_t kStripeCount = 4;
@@ -77,7 +78,7 @@ void measure_repair() {
   const TemporaryDirectory directory;
   CALLCAP_CHECK(create_cluster_credentials(directory.get_path() / "cluster").ok());
   UnavailableCatalog catalog;
-  std::array<Server, 2> servers;
+  std::array<Server, kServerCount> servers;
   std::vector<pb::NodeInfo> nodes;
   for (Server& server : servers) {
     const std::string name = fmt::format("server{}", nodes.size());
@@ -115,8 +116,10 @@ void measure_repair() {
     std::vector<std::future<uint64_t>> results;
     for (size_t index = 0; index < servers.size(); ++index) {
       NodeContext& context = servers[index].node->get_context();
-      for (const pb::Segment& segment : servers[1 - index].segments)
-        results.push_back(submit_task(context.loop, rebuild_repeatedly(context, segment, 8)));
+      for (size_t disk = 0; disk < kDiskCount; ++disk) {
+        const Server& holder = servers[(index + 1 + disk % (kServerCount - 1)) % kServerCount];
+        results.push_back(submit_task(context.loop, rebuild_repeatedly(context, holder.segments[disk], 8)));
+      }
     }
     double rebuilt_size = 0;
     for (std::future<uint64_t>& result : results) rebuilt_size += result.get();
