@@ -44,9 +44,9 @@ TlsConnection::TlsConnection(EpollLoop& loop, SSL_CTX& context, NetworkStatistic
                              FileDescriptor socket, TlsSide side, std::string peer_name)
     : loop_(loop),
       statistics_(statistics),
-      socket_(std::move(socket)),
       peer_name_(std::move(peer_name)),
-      handshake_(std::in_place, context, side) {
+      handshake_(std::in_place, context, side),
+      socket_(std::move(socket)) {
   ++statistics_.open_connection_count;
   limit_retransmission_timeout(socket_);
   CALLCAP_CHECK(handshake_->process_record({}, unsent_output_).ok());
@@ -54,16 +54,60 @@ TlsConnection::TlsConnection(EpollLoop& loop, SSL_CTX& context, NetworkStatistic
 }
 
 TlsConnection::~TlsConnection() {
+  if (has_io_loop()) return;
   --statistics_.open_connection_count;
-  loop_.cancel_timer(handshake_timer_);
-  if (socket_.is_valid()) loop_.unwatch_descriptor(socket_.get());
+  close_socket();
+}
+
+void TlsConnection::run_on_io_loop(auto function) {
+  if (!has_io_loop()) return function();
+  io_loop_->post_callback([self = shared_from_this(), function = std::move(function)]() mutable {
+    if (self->socket_.is_valid()) function();
+  });
+}
+
+void TlsConnection::run_on_event_loop(auto function) {
+  if (!has_io_loop()) return function();
+  loop_.post_callback([self = shared_from_this(), function = std::move(function)]() mutable {
+    if (!self->is_released_) function();
+  });
+}
+
+void TlsConnection::use_io_loop(EpollLoop& io_loop) {
+  // The caller can be a handler, and a flush that is already posted must still run on this loop.
+  loop_.post_callback([weak_self = weak_from_this(), &io_loop] {
+    const auto self = weak_self.lock();
+    if (!self || self->has_io_loop() || !self->socket_.is_valid()) return;
+    if (self->is_flush_posted_) return self->use_io_loop(io_loop);
+    self->loop_.unwatch_descriptor(self->socket_.get());
+    self->io_loop_ = &io_loop;
+    self->run_on_io_loop([&connection = *self] { connection.watch_socket(); });
+  });
+}
+
+void TlsConnection::release_io_loop() {
+  if (!has_io_loop()) return;
+  is_released_ = true;
+  --statistics_.open_connection_count;
+  run_on_io_loop([this] { close_socket(); });
+}
+
+void TlsConnection::watch_socket() {
+  is_watching_output_ = true;
+  io_loop_->watch_descriptor(socket_.get(), EPOLLIN | EPOLLOUT,
+                             [this](uint32_t events) { handle_events(events); });
+}
+
+void TlsConnection::close_socket() {
+  if (handshake_) loop_.cancel_timer(handshake_timer_);
+  if (socket_.is_valid()) io_loop_->unwatch_descriptor(socket_.get());
+  socket_ = FileDescriptor();
 }
 
 void TlsConnection::start_io(FrameHandler on_frame, CloseHandler on_close) {
   on_frame_ = std::move(on_frame);
   on_close_ = std::move(on_close);
-  loop_.watch_descriptor(socket_.get(), EPOLLIN | EPOLLOUT,
-                         [this](uint32_t events) { handle_events(events); });
+  watch_socket();
   restart_handshake_timer();
 }
 
@@ -83,30 +127,41 @@ Status TlsConnection::send_frame(RpcFrame frame) {
   statistics_.control_byte_count += pieces.front().size();
   for (const SharedBytes& piece : std::span(pieces).subspan(1))
     statistics_.attachment_byte_count += piece.size();
-  outgoing_frames_.push_back({request_id, std::move(pieces)});
-  if (!is_watching_output_ && !std::exchange(is_flush_posted_, true)) {
-    loop_.post_callback([weak_self = weak_from_this()] {
+  run_on_io_loop([this, request_id, pieces = std::move(pieces)]() mutable {
+    outgoing_frames_.push_back({request_id, std::move(pieces)});
+    if (is_watching_output_ || std::exchange(is_flush_posted_, true)) return;
+    io_loop_->post_callback([weak_self = weak_from_this()] {
       const auto self = weak_self.lock();
       if (!self) return;
       self->is_flush_posted_ = false;
       self->handle_events(EPOLLOUT);
     });
-  }
+  });
   return absl::OkStatus();
 }
 
 void TlsConnection::cancel_frame(uint64_t request_id) {
-  const auto frame = std::ranges::find(outgoing_frames_, request_id, &OutgoingFrame::request_id);
-  if (frame != outgoing_frames_.end() && frame->piece_index == 0 && frame->piece_offset == 0)
-    outgoing_frames_.erase(frame);
+  run_on_io_loop([this, request_id] {
+    const auto frame = std::ranges::find(outgoing_frames_, request_id, &OutgoingFrame::request_id);
+    if (frame != outgoing_frames_.end() && frame->piece_index == 0 && frame->piece_offset == 0)
+      outgoing_frames_.erase(frame);
+  });
 }
 
 void TlsConnection::add_overdue_response() {
-  if (overdue_response_count_++ == 0) set_frequent_keepalive(socket_, true);
+  run_on_io_loop([this] {
+    if (overdue_response_count_++ == 0) set_frequent_keepalive(socket_, true);
+  });
 }
 
 void TlsConnection::remove_overdue_response() {
-  if (--overdue_response_count_ == 0) set_frequent_keepalive(socket_, false);
+  run_on_io_loop([this] {
+    if (--overdue_response_count_ == 0) set_frequent_keepalive(socket_, false);
+  });
+}
+
+void TlsConnection::defer_input() {
+  run_on_io_loop([this] { is_input_deferred_ = true; });
 }
 
 void TlsConnection::handle_events(uint32_t events) {
@@ -120,19 +175,17 @@ void TlsConnection::handle_events(uint32_t events) {
   }
   const bool has_output = !unsent_output_.empty() || (!outgoing_frames_.empty() && send_cipher_);
   if (has_output != std::exchange(is_watching_output_, has_output)) {
-    loop_.set_watched_events(socket_.get(), has_output ? EPOLLIN | EPOLLOUT : EPOLLIN);
+    io_loop_->set_watched_events(socket_.get(), has_output ? EPOLLIN | EPOLLOUT : EPOLLIN);
   }
   const bool is_transferring =
       handshake_ || has_output || !partial_record_.empty() || decoder_.has_partial_frame();
-  loop_.set_deferred(socket_.get(), is_input_deferred_ && !is_transferring);
+  io_loop_->set_deferred(socket_.get(), is_input_deferred_ && !is_transferring);
 }
 
 void TlsConnection::close_connection(const Status& status) {
   const auto self = shared_from_this();
-  loop_.cancel_timer(handshake_timer_);
-  loop_.unwatch_descriptor(socket_.get());
-  socket_ = FileDescriptor();
-  on_close_(status);
+  close_socket();
+  run_on_event_loop([this, status] { on_close_(status); });
 }
 
 Status TlsConnection::receive_input() {
@@ -213,7 +266,7 @@ Status TlsConnection::process_record(MutableByteView record) {
 
 Status TlsConnection::commit_plaintext(size_t size) {
   ASSIGN_OR_RETURN(std::optional<RpcFrame> frame, decoder_.commit_input(size));
-  if (frame) on_frame_(std::move(*frame));
+  if (frame) run_on_event_loop([this, frame = std::move(*frame)]() mutable { on_frame_(std::move(frame)); });
   return absl::OkStatus();
 }
 

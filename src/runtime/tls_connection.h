@@ -39,7 +39,13 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   void add_overdue_response();
   void remove_overdue_response();
   // From now on, the start of an incoming frame does not wake the loop.
-  void defer_input() { is_input_deferred_ = true; }
+  void defer_input();
+
+  // Moves the encryption and the socket's I/O to `io_loop`, once a frame has arrived. The methods and
+  // handlers stay on the event loop. The caller must then call release_io_loop before it stops `io_loop`.
+  void use_io_loop(EpollLoop& io_loop);
+  // Closes such a connection, after which no handler is called.
+  void release_io_loop();
 
  private:
   struct OutgoingFrame {
@@ -49,6 +55,12 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
     size_t piece_offset = 0;
   };
 
+  bool has_io_loop() const { return io_loop_ != &loop_; }
+  // These call `function` at once if both loops are the same.
+  void run_on_io_loop(auto function);
+  void run_on_event_loop(auto function);
+  void watch_socket();
+  void close_socket();
   void restart_handshake_timer();
   void handle_events(uint32_t events);
   void close_connection(const Status& status);
@@ -63,8 +75,9 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   Status send_bytes(ByteView bytes);
 
   EpollLoop& loop_;
+  EpollLoop* io_loop_ = &loop_;
+  bool is_released_ = false;
   NetworkStatistics& statistics_;
-  FileDescriptor socket_;
   std::string peer_name_;
   RoleMask peer_roles_ = 0;
   RoleMask required_roles_ = 0;  // Of the frames that were queued during the handshake.
@@ -73,6 +86,9 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   std::optional<TlsHandshake> handshake_;
   EventLoop::TimerId handshake_timer_;
   bool has_handshake_started_ = false;
+
+  // The remaining members belong to `io_loop_`.
+  FileDescriptor socket_;
   size_t overdue_response_count_ = 0;
 
   std::optional<TlsRecordCipher> receive_cipher_;

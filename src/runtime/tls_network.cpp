@@ -2,6 +2,7 @@
 
 #include <sys/epoll.h>
 
+#include "runtime/loop_pool.h"
 #include "runtime/reloading_tls_context.h"
 #include "runtime/socket.h"
 #include "runtime/synchronization.h"
@@ -27,6 +28,9 @@ constexpr Duration kConcurrentOpenInterval = 10 * kSecond;
 // Both ends send requests on these two channels. The other channels are named after a service.
 constexpr char kImmediateChannel[] = "immediate";
 constexpr char kDeferredChannel[] = "deferred";
+// A storage server's repair needs more TLS throughput than one thread has. See journal/storage-servers.md.
+constexpr char kRepairChannel[] = "repair";
+constexpr size_t kRepairLoopCount = 6;
 
 std::string choose_channel(const std::string& method, const Message& request) {
   size_t attachment_size = 0;
@@ -76,8 +80,14 @@ class TlsNetwork : public Network {
     }
   };
 
-  struct Connection {
+  struct StreamOwner {
     std::shared_ptr<TlsConnection> stream;
+
+    void operator()(TlsConnection* /*stream*/) const { stream->release_io_loop(); }
+  };
+
+  struct Connection {
+    std::unique_ptr<TlsConnection, StreamOwner> stream;
     IpAddress peer_address;
     Timestamp last_frame_time = 0;
     absl::flat_hash_map<uint64_t, Response> pending_responses;
@@ -85,6 +95,7 @@ class TlsNetwork : public Network {
     std::optional<ChannelKey> opened_channel;  // Set if this node opened the connection.
     Timestamp open_time = last_frame_time;
     bool is_redundant = false;
+    bool needs_io_loop = false;  // From its next frame on.
 
     bool is_idle() const { return pending_responses.empty() && running_handler_count == 0; }
   };
@@ -153,6 +164,7 @@ class TlsNetwork : public Network {
     ASSIGN_OR_RETURN(FileDescriptor socket, start_connection(endpoint_.address, key.endpoint));
     connection_id = add_connection(std::move(socket), key.endpoint.address, TlsSide::kClient, key.peer_name);
     connections_.at(connection_id).opened_channel = key;
+    connections_.at(connection_id).needs_io_loop = key.channel == kRepairChannel;
     RETURN_IF_ERROR(send_frame(
         connections_.at(connection_id),
         {.method = kHelloMethod, .message = {encode_endpoint(endpoint_), {SharedBytes(key.channel)}}}));
@@ -171,7 +183,7 @@ class TlsNetwork : public Network {
     const uint64_t connection_id = next_connection_id_++;
     const auto stream = std::make_shared<TlsConnection>(loop_, context_.get_context(), statistics_,
                                                         std::move(socket), side, peer_name);
-    connections_[connection_id] = {stream, peer_address, loop_.get_monotonic_time()};
+    connections_[connection_id] = {{stream.get(), {stream}}, peer_address, loop_.get_monotonic_time()};
     stream->start_io(
         [this, connection_id](RpcFrame frame) { receive_frame(connection_id, std::move(frame)); },
         [this, connection_id](const Status& status) { fail_connection(connection_id, status); });
@@ -181,6 +193,8 @@ class TlsNetwork : public Network {
   void receive_frame(uint64_t connection_id, RpcFrame frame) {
     Connection& connection = connections_.at(connection_id);
     connection.last_frame_time = loop_.get_monotonic_time();
+    if (std::exchange(connection.needs_io_loop, false))
+      connection.stream->use_io_loop(repair_loops_.get_next_loop());
     if (frame.method.empty()) {
       complete_request(connection, std::move(frame));
     } else if (frame.method == kHelloMethod) {
@@ -204,6 +218,7 @@ class TlsNetwork : public Network {
     const Endpoint peer = decode_endpoint(hello.body);
     const std::string channel(as_text(hello.attachments[0].get_view()));
     if (channel == kDeferredChannel) connection.stream->defer_input();
+    connection.needs_io_loop = channel == kRepairChannel;
     if (peer.address != connection.peer_address ||
         (channel != kImmediateChannel && channel != kDeferredChannel))
       return;
@@ -278,6 +293,7 @@ class TlsNetwork : public Network {
   FileDescriptor listener_;
   Endpoint endpoint_;
   std::string local_name_;
+  LoopPool repair_loops_{"repair-io", kRepairLoopCount};  // Outlives the connections.
   absl::flat_hash_map<uint64_t, Connection> connections_;
   absl::flat_hash_map<ChannelKey, uint64_t> channels_;  // To the ID of a connection, which may have closed.
   uint64_t next_request_id_ = 1;

@@ -7,6 +7,7 @@
 #include <latch>
 #include <random>
 
+#include "base/files.h"
 #include "cluster/credentials.h"
 #include "runtime/blocking_wait.h"
 #include "runtime/rpc_frame.h"
@@ -23,10 +24,16 @@ class TestProcess {
   explicit TestProcess(const TlsFiles& files, uint16_t port = 0, const IpAddress& address = kLoopback)
       : listener_(open_tls_network(loop_, {address, port}, files).value()) {
     Network& network = *listener_.network;
-    network.register_handler("test.echo", [this](Message request) -> Task<StatusOr<Message>> {
-      ++request_count;
-      co_return request;
-    });
+    for (const std::string service : {"test", "repair"}) {
+      network.register_handler(service + ".echo", [this](Message request) -> Task<StatusOr<Message>> {
+        ++request_count;
+        co_return request;
+      });
+      network.register_handler(service + ".hang", [this](Message request) -> Task<StatusOr<Message>> {
+        co_await sleep_for(loop_, kDay);
+        co_return request;
+      });
+    }
     network.register_handler("test.get_sender", [](Message request) -> Task<StatusOr<Message>> {
       co_return Message{request.peer_name};
     });
@@ -35,10 +42,6 @@ class TestProcess {
     });
     network.register_handler("test.fail", [](Message request) -> Task<StatusOr<Message>> {
       co_return absl::NotFoundError(request.body);
-    });
-    network.register_handler("test.hang", [this](Message request) -> Task<StatusOr<Message>> {
-      co_await sleep_for(loop_, kDay);
-      co_return request;
     });
     thread_ = std::jthread([this] { loop_.run_until_stopped(); });
   }
@@ -142,8 +145,9 @@ TEST_F(TlsNetworkTest, EchoesConcurrentMessagesOfAllSizes) {
   TestProcess server(files);
   TestProcess client(files);
   std::vector<std::future<StatusOr<Message>>> responses;
-  for (uint64_t seed = 0; seed < 200; ++seed) {
-    responses.push_back(client.send_request((seed % 10 == 0 ? client : server).get_endpoint(), "test.echo",
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    responses.push_back(client.send_request((seed % 10 == 0 ? client : server).get_endpoint(),
+                                            seed < 200 ? "test.echo" : "repair.echo",
                                             make_random_message(seed)));
   }
   for (uint64_t seed = 0; seed < responses.size(); ++seed) {
@@ -197,6 +201,31 @@ TEST_F(TlsNetworkTest, ReconnectsAfterTheServerRestarts) {
   EXPECT_TRUE(absl::IsUnavailable(pending.get().status()));
   server.emplace(files, endpoint.port);
   EXPECT_TRUE(client.send_request(endpoint, "test.echo").get().ok());
+}
+
+TEST_F(TlsNetworkTest, RepairConnectionHasItsOwnThreadAndSurvivesTimeoutsAndRestarts) {
+  const Message request{"", {SharedBytes(Bytes(1 << 20))}};
+  std::optional<TestProcess> server(files);
+  const Endpoint endpoint = server->get_endpoint();
+  TestProcess client(files);
+  for (int count = 0; count < 3; ++count)
+    ASSERT_TRUE(client.send_request(endpoint, "repair.echo", request).get().ok());
+  const auto has_repair_thread = [] {
+    return std::ranges::any_of(std::filesystem::directory_iterator("/proc/self/task"), [](const auto& task) {
+      return read_text_file(task.path() / "comm").value_or("") == "repair-io\n";
+    });
+  };
+  EXPECT_TRUE(has_repair_thread());
+  EXPECT_TRUE(absl::IsDeadlineExceeded(
+      client.send_request(endpoint, "repair.hang", request, kMillisecond).get().status()));
+
+  auto pending = client.send_request(endpoint, "repair.hang", request);
+  ASSERT_TRUE(client.send_request(endpoint, "repair.echo", request).get().ok());
+  server.reset();
+  EXPECT_TRUE(absl::IsUnavailable(pending.get().status()));
+  EXPECT_EQ(client.get_statistics().open_connection_count, 0u);
+  server.emplace(files, endpoint.port);
+  EXPECT_TRUE(client.send_request(endpoint, "repair.echo", request).get().ok());
 }
 
 TEST_F(TlsNetworkTest, SharesOneConnectionBetweenDirectionsAndDeferredRequests) {
