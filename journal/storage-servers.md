@@ -26,5 +26,24 @@ whatever the width, until `n` exceeds 20. So 200 TB in 24 hours need about 2 GB/
 The event loop had 56% of the CPU samples, over half of them in TLS and copies from sockets, and a ninth in checksums. The checksums now run in a worker, and a rebuild
 reads 15 chunks instead of 16. Together they raised the rate per core from 36 to 39 MB/s, in runs at different loads. The rest needs TLS on several threads.
 
-Until then, a large server runs several nodes with a part of the disks each, which placement counts as one machine. Three nodes per server would take 17 to 25
-hours, if disks and network keep up. Neither was measured.
+An idle machine gave the same 45 to 53 MB/s, so the load had not been the cause.
+
+### TLS on several threads
+
+| Option | Result |
+|---|---|
+| Several nodes per server, each with a part of the disks | Works without code, but each operator would have to know it. Not measured |
+| A second listener and network for repair | Rejected by reading: another port to configure and open |
+| Moving each repair connection to one of six further loops, after its first frame | Chosen. Requests and handlers stay on the node's loop, so no role changes |
+
+The benchmark now has four servers, so that each has six connections. Three alternating runs of e9e5c5ba and 9ff559c7 on an idle machine with 32 vCPUs, each with three rounds:
+
+| Per server | One loop | Six further loops |
+|---|--:|--:|
+| MB/s rebuilt, last round of each run | 49.8, 48.5, 47.6 | 110.1, 104.5, 109.2 |
+| The worst round | 44.3 | 90.0 |
+| Cores | 1.5 | 5.7 |
+| 200 TB on 17 other servers, calculated | 66 to 74 hours | 30 to 36 hours |
+
+**That still misses 24 hours**, which need 136 MB/s. The four servers then use 23 of the 32 vCPUs and copy 6.5 GB/s several times, and each byte costs 1.7 times the CPU. So the shared machine is probably the limit now.
+Separate machines were not measured.
