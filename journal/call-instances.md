@@ -15,7 +15,7 @@ instances with the next one, and a tombstone the identifiers that it stores. Rec
 |---|---|
 | An instance id in every record, binding and fragment | Not built. Attribution and slicing identify a call by `LegId` and time, and a relay without control traffic cannot name the instance that a proxy chose |
 | A `LegId` per instance | Not built. A relay knows only the Call-ID and tags, and nodes that missed the first call would choose different ids |
-| Evidence decides, and time ranges carry the result | Chosen. Two uses that overlap on different nodes cannot be separated, and stay one call |
+| Evidence decides, and time ranges carry the result | Chosen. Two uses that overlap on different nodes need [ranges by node](bugs/overlapping-calls-are-one.md) |
 | Separate at any unknown tag, also without a loss | Rejected by reasoning: a capture of one direction has an INVITE, an ACK and a BYE, and every call would be split. Without a loss it applies only after the end |
 | End the first dialog's bindings when an instance starts | Rejected by reasoning: a second dialog of one call would lose the first one's media. The next instance inherits them instead |
 

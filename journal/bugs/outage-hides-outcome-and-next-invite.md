@@ -15,6 +15,4 @@ is missed can for the same reason be listed as two.
 **Tried.** The calls are separated if a response shows the first CSeq with another branch, if a gateway saw the first answer, or if the relay had no command for 40 s.
 Separating the rest would split each call whose fork or retry is in an outage, which is far more common than a reused Call-ID.
 
-**Test.** `MissedSignalingTest.KnownIssueOutageHidesAnOutcomeAndTheNextInvite` is the expected failure.
-
 **Since [instances](../call-instances.md).** The two are separate, related calls with gaps, and a deletion erases one. `MissedSignalingTest` covers every outage, in place of the expected failure.

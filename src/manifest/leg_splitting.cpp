@@ -83,6 +83,15 @@ std::optional<size_t> find_concurrent_call(std::span<const std::vector<Instance>
   return std::nullopt;
 }
 
+// Returns the parent to which a node linked the instance that it began at `start`.
+std::optional<LegId> find_parent(RecordSpan records, Timestamp start) {
+  const auto link = std::ranges::find_if(records, [&](const pb::Record* record) {
+    return record->time() == start && record->has_link() &&
+           record->link().relation() == pb::LinkRecord::PARENT;
+  });
+  return link == records.end() ? std::nullopt : std::optional(from_proto((*link)->link().other()));
+}
+
 // What the children of a call without an end show about the next instance, whose INVITE was missed.
 struct ChildEvidence {
   bool spans_loss = false;  // The B2BUA had a dialog for the call from before the loss until that instance.
@@ -115,8 +124,8 @@ ChildEvidence inspect_children(const CallLeg& leg, const ChildSpans& child_spans
   return evidence;
 }
 
-// A request of `earlier` that is delayed beyond the setup of `later` is taken for one of `later`, also by its
-// receiver.
+// A request of `earlier` that follows, or is delayed beyond, the setup of `later` is taken for one of
+// `later`, also by its receiver.
 void mark_repeated_dialog(CallLeg& earlier, CallLeg& later) {
   const auto repeats_dialog = [&](const pb::Record* record) {
     const Instance instance = read_instance(*record);
@@ -124,7 +133,8 @@ void mark_repeated_dialog(CallLeg& earlier, CallLeg& later) {
            std::ranges::any_of(earlier.states, [&](const pb::Record* other) {
              const Instance previous = read_instance(*other);
              return previous.answer_time != 0 && have_common_dialog(previous, instance) &&
-                    instance.answer_time < previous.last_time + kMaxRequestDelay;
+                    instance.answer_time <
+                        previous.last_time + (previous.end == 0 ? kInactivityTimeout : kMaxRequestDelay);
            });
   };
   if (std::ranges::any_of(later.states, repeats_dialog)) earlier.shares_dialog = later.shares_dialog = true;
@@ -255,10 +265,14 @@ void split_legs(RecordSpan records, const ReversedStarts& reversed_starts, const
     }
     Reuse reuse = compares_instances ? decide_reuse(instances, later)
                                      : decide_for_earlier_release(legs.back(), reversed_states, later_starts);
-    if (compares_instances && reuse == Reuse::kSameCall) {
-      legs.back().may_include_other_call |= std::ranges::all_of(later, [&](const Instance& instance) {
-        return may_be_concurrent_call(collect_reuse_evidence(instances, instance));
-      });
+    const auto is_unproven = [&](const Instance& instance) {
+      return may_be_concurrent_call(collect_reuse_evidence(instances, instance));
+    };
+    if (compares_instances && reuse == Reuse::kSameCall && std::ranges::all_of(later, is_unproven)) {
+      const std::optional<LegId> parent = find_parent(records, start->time);
+      const std::optional<LegId> earlier_parent = find_parent(records, legs.back().start);
+      if (parent && earlier_parent && parent != earlier_parent) reuse = Reuse::kUndecided;
+      legs.back().may_include_other_call |= reuse == Reuse::kSameCall;
     }
     const auto has_ended = [&](const pb::Record* session) {
       return session->leg_state().end() != 0 && session->leg_state().end() < start->time - kMaxFailoverDelay;

@@ -123,7 +123,8 @@ class Client:
         if call.index % 50 == 2:
             self.fetch_all_legs(call)
             for leg_call_id in call.get_call_ids():
-                self._send(call.index, "delete", f"DELETE /v1/calls/{quote(leg_call_id)}?include_kept=true")
+                self._send(call.index, "delete",
+                           f"DELETE /v1/calls/{quote(leg_call_id)}?include_kept=true&include_other_call=true")
             self._fetch_leg(call, call_id)
             self._search_call(call, "search_deleted")
 

@@ -1,8 +1,10 @@
 """Runs `callcap split` on calls with one Call-ID and From tag that are in progress at the same time."""
 
+from dataclasses import replace
+
 import pytest
-from labelled_capture import CALLEE, CALLER, NODE_NAMES, RELAY, SERVER, LabelledCapture
-from test_split_cases import split_manifests
+from labelled_capture import CALLEE, CALLER, NODE_NAMES, RELAY, SERVER, Dialog, LabelledCapture
+from test_split_cases import EXPECTED_FAILURE, split_manifests
 from test_split_instances import OTHER_CALLEE_NUMBER, OTHER_CALLER, OTHER_NUMBERS, make_dialog
 from test_split_removed_packets import find_violations
 
@@ -68,7 +70,7 @@ def test_long_call_outlasts_several_calls_on_another_node(tmp_path):
 def test_later_hop_joins_its_call_across_another_call(tmp_path):
     capture = LabelledCapture()
     incoming = make_dialog(capture, "first")
-    outgoing = make_dialog(capture, "first", SERVER, THIRD_NODE, to_tag=incoming.to_tag, previous_hop=incoming)
+    outgoing = replace(incoming, caller=SERVER, callee=THIRD_NODE, previous_hop=incoming)
     incoming.send_invite(0, (CALLER, 4000))
     outgoing.send_invite(6, (CALLER, 4000))
     for dialog, delay in (outgoing, 0), (incoming, 0.005):
@@ -89,12 +91,21 @@ def test_calls_on_one_media_node_exchange_no_packets(tmp_path, end):
     assert len(read_manifests(tmp_path)) == 2
 
 
+@EXPECTED_FAILURE
+@pytest.mark.parametrize("callee", [SERVER, RELAY])
+def test_overlapping_calls_on_one_node_have_all_their_media(tmp_path, callee):
+    capture = LabelledCapture()
+    send_call(make_dialog(capture, "first"), 0, 1, 30, media_host=THIRD_NODE)
+    send_call(make_dialog(capture, "second", callee=callee, **OTHER_NUMBERS), 10, 11, 20, 10, THIRD_NODE)
+    assert_no_packet_is_withheld(capture, tmp_path)
+
+
 def test_calls_through_different_proxies_to_one_node_exchange_no_packets(tmp_path):
     capture = LabelledCapture()
-    for call, proxy, start, end, numbers in ("first", SERVER, 0, 30, {}), ("second", RELAY, 10, 40, OTHER_NUMBERS):
+    calls = [("first", SERVER, 0, 30, {}), ("second", RELAY, 10, 40, OTHER_NUMBERS)]
+    for call, proxy, start, end, numbers in calls:
         incoming = make_dialog(capture, call, callee=proxy, **numbers)
-        outgoing = make_dialog(capture, call, proxy, THIRD_NODE, to_tag=incoming.to_tag, previous_hop=incoming,
-                               **numbers)
+        outgoing = replace(incoming, caller=proxy, callee=THIRD_NODE, previous_hop=incoming)
         path = (CALLER, 4000 + start), (THIRD_NODE, 6000 + start)
         for dialog, delay in (incoming, 0), (outgoing, 0.005):
             dialog.send_invite(start + delay, path[0])
@@ -115,13 +126,24 @@ def test_call_of_another_sender_does_not_join_a_setup(tmp_path, numbers, start):
     assert len(read_manifests(tmp_path)) == 2
 
 
+@pytest.mark.parametrize("start", [2, 10])
+def test_legs_that_return_through_different_nodes_join_their_own_calls(tmp_path, start):
+    capture = LabelledCapture()
+    for call, node, time, port_offset in ("first", SERVER, 0, 0), ("second", RELAY, start, 20):
+        parent = Dialog(capture, call, node, CALLEE)
+        send_call(parent, time, time + 5.01, time + 20, port_offset)
+        returned = make_dialog(capture, call, CALLEE, node, invite_headers=f"X-CID: {parent.call_id}\r\n")
+        send_call(returned, time + 0.1, time + 5, time + 20, port_offset + 10)
+    assert_no_packet_is_withheld(capture, tmp_path)
+
+
 # One caller that forks its call, and an outside server that returns one, can send the same messages.
 @pytest.mark.parametrize("node", [SERVER, RELAY])
-@pytest.mark.parametrize(("first_hop", "second_caller"), [((CALLER, SERVER), CALLER), ((SERVER, CALLEE), CALLER)])
-def test_fork_without_a_common_branch_states_that_it_may_be_two_calls(tmp_path, first_hop, second_caller, node):
+@pytest.mark.parametrize("first_hop", [(CALLER, SERVER), (SERVER, CALLEE)])
+def test_fork_without_a_common_branch_states_that_it_may_be_two_calls(tmp_path, first_hop, node):
     capture = LabelledCapture()
     send_call(make_dialog(capture, "call", *first_hop), 0, 5, 20)
-    send_call(make_dialog(capture, "call", second_caller, node), 2, 4, 15, 10)
+    send_call(make_dialog(capture, "call", CALLER, node), 2, 4, 15, 10)
     capture.assert_dumps(tmp_path)
     assert [manifest["may_include_other_call"] for manifest in read_manifests(tmp_path)] == [True]
 

@@ -201,6 +201,17 @@ def test_calls_with_both_tags_are_related_while_a_late_request_can_arrive(tmp_pa
         assert [call["evidence"] for call in manifest["related_calls"]] == ["same_identifiers"] * (pause == 1)
 
 
+def test_call_without_a_bye_is_related_to_the_next_with_both_tags(tmp_path):
+    capture = LabelledCapture()
+    first, second = (make_dialog(capture, call, to_tag="callee") for call in ("first", "second"))
+    establish_dialog(first, 0, 5)
+    establish_dialog(second, 100, 105)
+    second.send_bye(105.01)
+    capture.assert_dumps(tmp_path, allow_gaps=True)
+    manifests = split_manifests(tmp_path / "input", tmp_path / "manifests")
+    assert [len(manifest["related_calls"]) for manifest in manifests] == [1, 1]
+
+
 @pytest.mark.parametrize("has_first_child", [False, True])
 @pytest.mark.parametrize("to_number", ["442079460000", OTHER_CALLEE_NUMBER])
 def test_child_of_a_redial_without_a_captured_invite_stays_out_of_the_first_call(

@@ -84,6 +84,7 @@ TEST_F(InstanceDeletionTest, RequestWithBothTagsOfAnEndedCallSurvivesOnlyIfItIsA
     record.mutable_leg_state()->set_has_accepted_request(is_accepted);
     EXPECT_EQ(count_calls_after(record, call_id), is_accepted);
   }
+  EXPECT_EQ(find_call("accepted").related_calls_size(), 1);
 }
 
 TEST_F(InstanceDeletionTest, CallThatRepeatsBothTagsSurvivesACallOfAnEarlierRelease) {
@@ -134,7 +135,8 @@ TEST_F(InstanceDeletionTest, CallSurvivesOneThatOverlapsItOnAnotherNode) {
       get_publisher(node).publish_record(
           make_instance(leg.make_state(node, leg.start + kSecond, leg.start + duration), key,
                         make_transaction_key(key, key)));
-      pb::Record event = make_record(leg.id, node, inner.start + 10 * kSecond);
+      pb::Record event = leg.make_state(node);
+      event.set_time(inner.start + 10 * kSecond);
       event.mutable_event()->set_kind(node);
       get_publisher(node).publish_record(event);
     };
