@@ -43,7 +43,7 @@ HttpResponse confirm_deletion(const std::string& id, const DeletionRemainder& re
   }
   if (remainder.may_have_later_part) {
     warnings.emplace_back(
-        "it may continue during a gap. If a later part is captured, that is listed under the same "
+        "it may have continued during a gap. If a later part is captured, that is listed under the same "
         "Call-ID, and must be deleted too");
   }
   return make_json_response({{"message", fmt::format("call {} is deleted", id)},

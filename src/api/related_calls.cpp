@@ -65,10 +65,8 @@ Task<StatusOr<std::vector<pb::Manifest>>> find_linked_calls(IndexClient& index, 
 
 Task<StatusOr<DeletionRemainder>> find_deletion_remainder(IndexClient& index, pb::Manifest manifest) {
   const auto outlasts_call = [&](const pb::ManifestGap& gap) { return gap.range().end() > manifest.end(); };
-  // An outage can yet hide a message of an unsealed call, and a BYE can cross another after an outage.
-  DeletionRemainder remainder{.may_have_later_part = manifest.state() == pb::Manifest::NOT_YET_SEALED ||
-                                                     (manifest.end_reason() != "bye" &&
-                                                      std::ranges::any_of(manifest.gaps(), outlasts_call))};
+  DeletionRemainder remainder{.may_have_later_part = manifest.end_reason() != "bye" &&
+                                                     std::ranges::any_of(manifest.gaps(), outlasts_call)};
   for (const pb::LinkRecord& link : manifest.related_calls()) {
     CO_ASSIGN_OR_RETURN(const std::vector<pb::Manifest> calls,
                         co_await find_linked_calls(index, link, manifest));

@@ -21,7 +21,7 @@ Reuse decide_for_invite(const ReuseEvidence& evidence) {
   if (is_invite_proven(evidence)) return kSameCall;
   if (evidence.numbers == Numbers::kBothDifferent) return kOtherCall;
   if (evidence.overlap == Overlap::kOnOtherNode && evidence.fits_fork) return kSameCall;
-  if (evidence.overlap != Overlap::kUnknown) return kUndecided;
+  if (evidence.overlap == Overlap::kOnSameNode) return kUndecided;
   if (evidence.transaction == Identifier::kReused) return kOtherCall;
   const bool has_other_number = evidence.numbers == Numbers::kOneDifferent;
   switch (evidence.phase) {
@@ -62,14 +62,17 @@ Reuse decide_for_missed_invite(const ReuseEvidence& evidence) {
     // A party rejects a request in a dialog that has ended.
     return evidence.acceptance == ReuseEvidence::Acceptance::kNone ? kSameCall : kUndecided;
   }
-  if (evidence.overlap != Overlap::kUnknown) return kUndecided;
+  if (evidence.overlap == Overlap::kOnSameNode) return kUndecided;
   return evidence.phase == Phase::kEnded ? kOtherCall : kUndecided;
 }
 
 }  // namespace
 
 Reuse decide_reuse(const ReuseEvidence& evidence) {
-  return evidence.has_invite ? decide_for_invite(evidence) : decide_for_missed_invite(evidence);
+  const Reuse reuse = evidence.has_invite ? decide_for_invite(evidence) : decide_for_missed_invite(evidence);
+  const bool may_be_return =
+      evidence.overlap == Overlap::kOnOtherNode && evidence.numbers != Numbers::kBothDifferent;
+  return reuse == kOtherCall && may_be_return ? kUndecided : reuse;
 }
 
 bool may_be_concurrent_call(const ReuseEvidence& evidence) {

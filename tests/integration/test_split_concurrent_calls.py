@@ -95,7 +95,7 @@ def test_calls_on_one_media_node_exchange_no_packets(tmp_path, end):
 @pytest.mark.parametrize("callee", [SERVER, RELAY])
 def test_overlapping_calls_on_one_node_have_all_their_media(tmp_path, callee):
     capture = LabelledCapture()
-    send_call(make_dialog(capture, "first"), 0, 1, 30, media_host=THIRD_NODE)
+    send_call(make_dialog(capture, "first"), 0, 15, 30, media_host=THIRD_NODE)
     send_call(make_dialog(capture, "second", callee=callee, **OTHER_NUMBERS), 10, 11, 20, 10, THIRD_NODE)
     assert_no_packet_is_withheld(capture, tmp_path)
 

@@ -95,12 +95,6 @@ TEST_F(RelatedCallsTest, DeletionStatesThatACallWithoutAnEndCanContinue) {
   EXPECT_EQ(request_json("/v1/calls/call2", 200, "DELETE")["may_have_later_part"], false);
 }
 
-TEST_F(RelatedCallsTest, DeletionStatesThatAnUnsealedCallCanContinue) {
-  index.calls[0].set_state(pb::Manifest::NOT_YET_SEALED);
-  index.calls[0].set_end_reason("bye");
-  EXPECT_EQ(request_json("/v1/calls/call1", 200, "DELETE")["may_have_later_part"], true);
-}
-
 TEST_F(RelatedCallsTest, DeletionOfWhatMayBeTwoCallsNeedsAParameter) {
   index.calls[0].set_may_include_other_call(true);
   EXPECT_EQ(request_json("/v1/calls/call1", 409, "DELETE")["error"], "call_may_include_other_call");

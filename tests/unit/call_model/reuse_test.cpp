@@ -18,6 +18,7 @@ Evidence draw_evidence(std::mt19937& random) {
           draw(true),
           draw(true),
           draw(true),
+          draw(true),
           draw(Identifier::kReused),
           draw(Identifier::kReused),
           draw(Evidence::Phase::kEnded),
@@ -34,7 +35,8 @@ TEST(ReuseTest, InstancesWithoutEvidenceAreUndecided) {
 }
 
 TEST(ReuseTest, RemovingAJoiningFactMergesNoCalls) {
-  constexpr std::array<void (*)(Evidence&), 8> kRemovals = {
+  constexpr std::array<void (*)(Evidence&), 9> kRemovals = {
+      [](Evidence& evidence) { evidence.fits_fork = false; },
       [](Evidence& evidence) { evidence.fits_pending_attempt = false; },
       [](Evidence& evidence) { evidence.is_setup_observed = false; },
       [](Evidence& evidence) { evidence.sender = {}; },
