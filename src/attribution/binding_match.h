@@ -6,6 +6,12 @@ namespace callcap {
 
 // A stream that starts within this time after an answer starts with it.
 inline constexpr Duration kAnswerWindow = 3 * kSecond;
+// A party starts or stops its media within this time of the signaling that causes it.
+inline constexpr Duration kMaxReactionTime = kSecond;
+// A party that has not yet learned of the end of a binding starts a stream within this time.
+inline constexpr Duration kMaxLateStartTime = 2 * kSecond;
+// The two directions of a call's media start within this time of each other, unless one is early media.
+inline constexpr Duration kMaxDirectionSkew = 500 * kMillisecond;
 // The release of an address is dated back to the last time at which its owner was seen to have it.
 inline constexpr Duration kMaxReleaseError = 3 * kSecond;
 

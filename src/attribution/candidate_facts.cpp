@@ -4,6 +4,7 @@
 
 #include "attribution/dialog_route.h"
 #include "attribution/late_bindings.h"
+#include "attribution/media_restart.h"
 #include "protocol/payload_format.h"
 #include "signaling/leg_limits.h"
 
@@ -12,10 +13,6 @@ namespace {
 
 using Phase = BindingMatch::Phase;
 
-// A party starts or stops its media within this time of the signaling that causes it.
-constexpr Duration kMaxReactionTime = kSecond;
-// A party that has not yet learned of the end of a binding starts a stream within this time.
-constexpr Duration kMaxLateStartTime = 2 * kSecond;
 // A sender has stopped after this time without a packet.
 constexpr Duration kStopTimeout = 1500 * kMillisecond;
 constexpr Duration kMaxBriefDuration = 500 * kMillisecond;
@@ -101,33 +98,6 @@ bool is_hold_confirmed_by_end(const RangeContext& context, const BindingMatch& m
          context.coverage.covers_binding(binding, {start - kMaxReactionTime, binding.range.end});
 }
 
-// True for RTP with a new sender, between addresses that the call of `match` has neither announced nor used.
-// If that replaces the call's media, the capture can lack its end and the setup of the port's next call.
-bool is_unannounced_flow(const RangeContext& context, const BindingMatch& match) {
-  const Endpoint& remote = match.is_source ? context.key.destination : context.key.source;
-  const auto is_earlier_media = [&](const StreamHistory* other) {
-    return other->key.kind == StreamKind::kRtp && other->first_time < context.run_start &&
-           (other->key.source == remote || other->key.destination == remote ||
-            other->key.ssrc == context.key.ssrc) &&
-           other->find_range(context.run_start - 1).verdict.is_attributed_to(match.binding->call);
-  };
-  return context.is_rtp() && !match.has_both_addresses() && match.binding->expired_media_peer != remote &&
-         std::ranges::none_of(list_binding_streams(context.streams, *match.binding), is_earlier_media);
-}
-
-// True if new RTP runs in both directions after `end`. The party that ended a call starts no stream in it.
-bool has_media_restarted(const RangeContext& context, Timestamp end) {
-  const auto is_new = [&](const StreamHistory* other) {
-    return other->key.kind == StreamKind::kRtp && other->first_time > end + kTimeTolerance &&
-           other->first_time < end + kMaxLateStartTime + kMaxReactionTime;
-  };
-  return is_new(&context.stream) &&
-         std::ranges::any_of(context.list_flow_streams(), [&](const StreamHistory* other) {
-           return is_new(other) && other->key.source == context.key.destination &&
-                  other->key.destination == context.key.source;
-         });
-}
-
 }  // namespace
 
 CandidateInspector::CandidateInspector(const RangeContext& context, const BindingMatches& matches)
@@ -191,12 +161,14 @@ Timing CandidateInspector::find_timing(bool follows_other_call) const {
                : find_timing_after_end();
   }
   if (is_offer_superseded()) return Timing::kSuperseded;
-  // The offerer can have given up at any time before the timeout, or before the next call with its
-  // identifiers.
-  const bool is_offer_abandoned = binding.is_offer() && binding.has_local() && !binding.is_relay_port &&
-                                  binding.range.end == last_binding_end_ &&
-                                  last_binding_end_ != kMaxTimestamp && !binding.is_ended_by_message;
-  if ((has_offer_timed_out() || is_offer_abandoned) &&
+  // Until a message ends the offer, the offerer can have given up, or the capture can lack the rest of its
+  // call.
+  const auto is_unconfirmed_offer = [&](const BindingMatch& match) {
+    return match.binding->is_offer() && !match.binding->is_ended_by_message;
+  };
+  const bool may_be_abandoned = binding.has_local() && std::ranges::all_of(matches_, is_unconfirmed_offer) &&
+                                (!binding.is_relay_port || last_binding_end_ == kMaxTimestamp);
+  if ((has_offer_timed_out() || may_be_abandoned) &&
       context_.run_start > binding.range.start + kAnswerWindow && !follows_other_call)
     return Timing::kUnknown;
   const Timestamp call_start = context_.bindings.find_call_start(binding);
@@ -204,6 +176,12 @@ Timing CandidateInspector::find_timing(bool follows_other_call) const {
   if (follows_other_call || (is_older && (key_.has_ssrc() || address_ != AddressMatch::kBoth)))
     return Timing::kBeforeCall;
 
+  const auto is_ended_by_later_message = [](const BindingMatch& match) {
+    return match.is_current() && match.binding->is_ended_by_message;
+  };
+  if (std::ranges::none_of(matches_, is_ended_by_later_message) &&
+      has_restarted_with_other_party(context_, binding))
+    return Timing::kUnknown;
   const auto confirms_hold = [&](const BindingMatch& match) {
     return match.is_current() && match.address == best_.address &&
            !is_sender_bypassed(context_, match, matches_) && is_hold_confirmed(match);
@@ -259,9 +237,14 @@ Timing CandidateInspector::find_timing_after_end() const {
                : Timing::kAfterEnd;
   }
   const Duration delay = find_earliest_sender_start() - last_binding_end_;
-  if (delay > kMaxLateStartTime || (delay > kTimeTolerance && has_stream_that_ended_with_call()))
+  if (delay > kMaxLateStartTime ||
+      (delay > kTimeTolerance && has_stream_that_ended_with_call(kMaxBriefDuration)))
     return Timing::kAfterEnd;
-  return has_media_restarted(context_, last_binding_end_) ? Timing::kAfterEnd : Timing::kAtEnd;
+  if (has_restarted_in_both_directions(context_, last_binding_end_)) return Timing::kAfterEnd;
+  // After a shorter pause, the party can have changed its SSRC, or have begun its next call.
+  const bool follows_pause =
+      delay > 2 * kTimeTolerance && has_stream_that_ended_with_call(2 * kTimeTolerance);
+  return follows_pause ? Timing::kUnknown : Timing::kAtEnd;
 }
 
 // True if the call is known to have had the address at the start of the range. An open binding does not show
@@ -270,9 +253,13 @@ bool CandidateInspector::is_hold_confirmed(const BindingMatch& match) const {
   const MediaBinding& binding = *match.binding;
   const EvidenceCoverage& coverage = context_.coverage;
   const Timestamp start = context_.start;
-  if (match.phase == Phase::kUpcoming && !match.has_both_addresses() && key_.has_ssrc() &&
-      context_.run_end + (context_.is_rtp() ? kTimeTolerance : kEarlyMediaTime) < binding.range.start) {
-    return false;
+  if (match.phase == Phase::kUpcoming && key_.has_ssrc()) {
+    const Duration pause = binding.range.start - context_.run_end;
+    // Both addresses can have been those of an earlier call, unless this one is known to have begun.
+    if (match.has_both_addresses()
+            ? pause > kEarlyMediaTime && context_.bindings.find_call_start(binding) == 0
+            : pause > (context_.is_rtp() ? kTimeTolerance : kEarlyMediaTime))
+      return false;
   }
   const TimeRange hold = {binding.range.start, start + 1};
   // Other calls can have the same peer address.
@@ -360,8 +347,8 @@ Timestamp CandidateInspector::find_earliest_sender_start() const {
 }
 
 // True if the call's party in the range's direction stopped when the call ended, and so knows of the end.
-bool CandidateInspector::has_stream_that_ended_with_call() const {
-  const TimeRange stop_times = {last_binding_end_ - kMaxReactionTime, context_.run_start - kMaxBriefDuration};
+bool CandidateInspector::has_stream_that_ended_with_call(Duration min_pause) const {
+  const TimeRange stop_times = {last_binding_end_ - kMaxReactionTime, context_.run_start - min_pause};
   return std::ranges::any_of(list_binding_streams(context_.streams, get_binding()), [&](const auto* other) {
     return other->key.kind == StreamKind::kRtp && stop_times.contains(other->last_time) &&
            get_binding().is_local(other->key.source) == best_.is_source &&
@@ -397,8 +384,9 @@ Exclusivity CandidateInspector::find_exclusivity(Timing timing) const {
   if ((address_ == AddressMatch::kOffer || timing == Timing::kAtEnd) && starts_at_announcement())
     return Exclusivity::kOnlyStream;
   if (timing == Timing::kAtEnd || timing == Timing::kAfterEnd) {
-    return context_.is_rtp() && has_stream_that_ended_with_call() ? Exclusivity::kSecondStream
-                                                                  : Exclusivity::kUnknown;
+    return context_.is_rtp() && has_stream_that_ended_with_call(kMaxBriefDuration)
+               ? Exclusivity::kSecondStream
+               : Exclusivity::kUnknown;
   }
   const bool has_one_address = address_ < AddressMatch::kHost;
   if (!has_one_address && !context_.is_rtp()) return Exclusivity::kOnlyStream;

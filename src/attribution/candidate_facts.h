@@ -35,7 +35,7 @@ class CandidateInspector {
   Timestamp find_earliest_sender_start() const;
   bool can_have_previous_call() const;
   Duration get_packet_interval() const;
-  bool has_stream_that_ended_with_call() const;
+  bool has_stream_that_ended_with_call(Duration min_pause) const;
   const StreamHistory* find_competing_stream(bool is_source, bool includes_same_flow) const;
   bool runs_at_negotiation() const;
   bool starts_at_announcement() const;

@@ -10,9 +10,6 @@
 namespace callcap {
 namespace {
 
-// The two directions of a call's media start within this time of each other, unless one is early media.
-constexpr Duration kMaxDirectionSkew = 500 * kMillisecond;
-
 RangeSource find_local_source(const RangeContext& context, const BindingMatches& matches) {
   // The stream that was removed may have been the range's predecessor.
   if (context.range.has_lost_evidence) {

@@ -48,6 +48,21 @@ bool is_in_port_pair(const Endpoint& endpoint, const Endpoint& rtp_endpoint) {
          (endpoint.port == rtp_endpoint.port || endpoint.port == rtp_endpoint.port + 1);
 }
 
+// True for RTCP, such as a BYE, that directly follows the last packet of `rtp` to the same ports, if no call
+// has obtained one of its addresses since. `range_index` is that of the packet.
+bool is_last_report(const RangeContext& context, const BindingMatches& matches, const StreamHistory& rtp,
+                    size_t range_index) {
+  const Timestamp end = rtp.get_run_end(range_index);
+  const auto starts_at_end = [&](const BindingMatch& match) {
+    return TimeRange{end - kTimeTolerance, context.run_end + kTimeTolerance}.contains(
+        match.binding->range.start);
+  };
+  return context.key.kind == StreamKind::kRtcp && end == rtp.last_time &&
+         context.run_end < end + kTimeTolerance &&
+         is_in_port_pair(context.key.destination, rtp.key.destination) &&
+         std::ranges::none_of(matches, starts_at_end);
+}
+
 // RTCP, STUN, DTLS and T.38 accompany the RTP that runs between the same parties.
 RangeSource find_related_source(const RangeContext& context, const BindingMatches& matches,
                                 bool compares_destination) {
@@ -65,7 +80,8 @@ RangeSource find_related_source(const RangeContext& context, const BindingMatche
         std::ranges::any_of(streams, replaces_stream))
       continue;
     const size_t index = rtp->find_range_index(context.start);
-    const bool is_running = rtp->get_run_end(index) >= context.start;
+    const bool is_running =
+        rtp->get_run_end(index) >= context.start || is_last_report(context, matches, *rtp, index);
     RangeSource& source = is_running ? running : stopped;
     source.add_range(is_running ? SourceKind::kSamePackets : SourceKind::kSameSender,
                      Evidence::kRelatedStream, rtp->ranges[index]);
