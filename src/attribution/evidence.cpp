@@ -419,7 +419,7 @@ Evaluation weigh_evidence(const RangeContext& context) {
     evaluation.awaits_all_nodes =
         context.coverage.can_ask_all_nodes() && lacks_only_watermarks(evaluation.evidence);
     const auto is_recent = [&](const BindingMatch& match) {
-      return match.binding->range.end > context.now - kAnswerWindow;
+      return match.binding->range.end > context.now - kAnswerWindow || match.binding->hep.is_copy();
     };
     evaluation.is_contested =
         source.evidence == Evidence::kUpstream || (!is_unrelated && context.key.has_ssrc() &&
