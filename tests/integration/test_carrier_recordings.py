@@ -15,6 +15,7 @@ ARCHIVE_DIRECTORY = Path(__file__).parents[1] / "carrier/recordings"
     ("announcement-with-equal-sequence-number", set()),
     ("early-rtcp-to-offer-with-mux", set()),
     ("icmp-errors-after-short-call", set()),
+    ("last-report-to-reused-port", set()),
     ("relay-forwards-foreign-stun", set()),
     ("relay-reports-from-undisclosed-port", {"in_gap/icmp-early-ambiguous", "in_gap/rtcp-early-ambiguous"}),
     ("relay-loses-session-and-reuses-port",
