@@ -22,16 +22,20 @@ class Verdict:
     foreign_calls: set = field(default_factory=set)
     seal_delay_seconds: float = 0
     # Observations of a handover, as (interface, frame): those that the dump lacks outside its gaps, and those
-    # of the sender's other calls that it has.
+    # of the sender's other calls that it has, or has an `ambiguous` gap for.
     handed_over: set = field(default_factory=set)
     taken_over: set = field(default_factory=set)
+    withheld_from_others: set = field(default_factory=set)
 
 
 def check_handovers(verdicts):
-    """Adds a violation for each call with observations of a handover in no dump and none of its gaps."""
+    """Adds a violation for each call with observations of a handover in no dump or gap of either call."""
     taken_over = set().union(*(verdict.taken_over for verdict in verdicts))
+    withheld = set().union(*(verdict.withheld_from_others for verdict in verdicts))
     for verdict in verdicts:
-        if lost := verdict.handed_over - taken_over:
+        missing = verdict.handed_over - taken_over
+        verdict.counts["handover_in_other_gap"] = len(missing & withheld)
+        if lost := missing - withheld:
             verdict.counts["silent_loss"] += len(lost)
             verdict.violations["silent_loss/handover"] = f"{len(lost)} on {sorted({key[0] for key in lost})}"
     return verdicts
@@ -94,7 +98,8 @@ class CallJudge:
         for interface, offset, frame in self.recording.read_frames(self.call):
             missing[interface, frame].append(offset)
         tolerated = {
-            (interface, frame) for interface, _, frame in self.recording.read_tolerated_frames(self.call)
+            (interface, frame): offset
+            for interface, offset, frame in self.recording.read_tolerated_frames(self.call)
         }
         missing_segments = set(self.recording.shared_segments[self.call])
         for interface, time_us, frame in dump.read_packets():
@@ -119,6 +124,10 @@ class CallJudge:
             for gap in dump.manifest["gaps"]
         ]
         self.verdict.counts["calls_with_gaps"] = any(reason != "end_of_input" for *_, reason in gaps)
+        ambiguous_gaps = [gap for gap in gaps if gap[-1] == "ambiguous"]
+        self.verdict.withheld_from_others = {
+            key for key, offset in tolerated.items() if self.find_gap_reason(key[0], offset, ambiguous_gaps)
+        }
         for interface, offset in [
             *missing_segments,
             *((key[0], offset) for key, offsets in missing.items() for offset in offsets),
@@ -147,13 +156,15 @@ class CallJudge:
                 "foreign_packet", interface, unix_time, frame, f"owner_{phase}", f" (call {owner})"
             )
 
-    def add_missing_packet(self, interface, offset, gaps):
-        pcap_file, node = self.recording.files[interface], interface.partition("/")[0]
-        unix_time = pcap_file.get_time(offset)
-        reason = next(
+    def find_gap_reason(self, interface, offset, gaps):
+        node, unix_time = interface.partition("/")[0], self.recording.files[interface].get_time(offset)
+        return next(
             (reason for name, start, end, reason in gaps if name == node and start <= unix_time <= end), None
         )
-        frame = pcap_file.get_frame(offset)
+
+    def add_missing_packet(self, interface, offset, gaps):
+        pcap_file, reason = self.recording.files[interface], self.find_gap_reason(interface, offset, gaps)
+        unix_time, frame = pcap_file.get_time(offset), pcap_file.get_frame(offset)
         if reason and self.recording.is_optional(self.call, interface, offset):
             self.verdict.counts["optional_in_gap"] += 1
         elif not reason and self.recording.is_handed_over(self.call, unix_time, frame):

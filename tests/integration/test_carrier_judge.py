@@ -78,6 +78,35 @@ def test_packet_of_a_handover_needs_a_dump_or_a_gap(calls, monkeypatch, is_in_ot
     assert list(verdict.violations) == ([] if is_in_other_dump else ["silent_loss/handover"])
 
 
+@pytest.mark.parametrize("gap_overrides, delay_seconds, is_handover, expected", [
+    pytest.param({}, 0, True, [], id="ambiguous_gap"),
+    pytest.param(None, 0, True, ["silent_loss"], id="no_gap"),
+    pytest.param({"node": "gw1"}, 0, True, ["silent_loss"], id="other_node"),
+    pytest.param({}, 0.01, True, ["silent_loss"], id="other_time"),
+    pytest.param({"reason": "node_down"}, 0, True, ["silent_loss"], id="other_reason"),
+    pytest.param({}, 0, False, ["silent_loss"], id="no_handover"),
+])
+def test_gap_of_the_other_call_covers_only_a_packet_of_their_handover(
+    calls, monkeypatch, gap_overrides, delay_seconds, is_handover, expected
+):
+    packet, judge = calls.healthy.rtp_packet, calls.healthy.judge
+    frames = [entry for entry in judge.recording.read_frames(judge.call) if entry[2] == packet.frame]
+    monkeypatch.setattr(Recording, "is_handed_over", lambda *_: is_handover)
+    monkeypatch.setattr(Recording, "read_tolerated_frames", lambda *_: frames * is_handover)
+    calls.healthy.packets.remove(packet)
+    start = packet.time / 1e6 + delay_seconds
+    gap = {"node": "relay1", "start": format_time(start), "end": format_time(start + 1),
+           "reason": "ambiguous"}
+    calls.faulty.manifest["gaps"] = [] if gap_overrides is None else [gap | gap_overrides]
+    calls.healthy.get_categories()
+    calls.faulty.get_categories()
+
+    verdict, _ = check_handovers([judge.verdict, calls.faulty.judge.verdict])
+
+    assert [kind.partition("/")[0] for kind in verdict.violations] == expected
+    assert verdict.counts["handover_in_other_gap"] == (not expected)
+
+
 def test_superseded_dump_excuses_no_packet_of_a_handover(calls, monkeypatch):
     packet = calls.healthy.rtp_packet
     monkeypatch.setattr(Recording, "read_tolerated_frames", lambda *_: [(packet[0], 0, packet.frame)])
