@@ -58,3 +58,9 @@ A relay's report from a port that it disclosed 2 s later was the silent loss of 
 - **Distrusting equal numbering.** An output with the sequence number and timestamp of an input quotes 48 of its bits. Distrusting that withheld the stream of
   `rtpengine-transcoded-stale-sender`, which is exact. Equal timing alone no longer decides against the port's holder: an announcement that coincided with a stale sender gave 318 foreign packets.
 - **The kernel's socket cookie** was not tried.
+
+## A sender's last report
+
+An RTCP BYE follows its sender's last RTP packet within a packet interval, so that RTP had stopped and proved nothing. If another call had the port by then, the report was withheld although its RTP was not.
+A report within 0.1 s to the same ports now has the owner of that RTP, unless a call obtained an address in that time. On round 60001, that and the rules for [unreported losses](unreported-losses.md#further-media-causes)
+together made six more calls exact and one less, and changed the observations in gaps from 904 to 903.

@@ -241,11 +241,13 @@ Timing CandidateInspector::find_timing_after_end() const {
   if (delay > kMaxLateStartTime ||
       (delay > kTimeTolerance && has_stream_that_ended_with_call(kMaxBriefDuration)))
     return Timing::kAfterEnd;
-  if (has_restarted_in_both_directions(context_, last_binding_end_)) return Timing::kAfterEnd;
-  // After a shorter pause, the party can have changed its SSRC, or have begun its next call.
-  const bool follows_pause =
-      delay > 2 * kTimeTolerance && has_stream_that_ended_with_call(2 * kTimeTolerance);
-  return follows_pause ? Timing::kUnknown : Timing::kAtEnd;
+  return has_restarted_in_both_directions(context_, last_binding_end_) ? Timing::kAfterEnd : Timing::kAtEnd;
+}
+
+bool CandidateInspector::follows_pause_at_end() const {
+  constexpr Duration kMinPause = 2 * kTimeTolerance;
+  return context_.is_rtp() && context_.run_start > last_binding_end_ + kMinPause &&
+         has_stream_that_ended_with_call(kMinPause);
 }
 
 // True if the call is known to have had the address at the start of the range. An open binding does not show

@@ -18,6 +18,8 @@ class CandidateInspector {
   // True if the range is short-lived audio beside other audio from the same port, which a relay outside the
   // cluster can have forwarded from an earlier call.
   bool can_be_forwarded_stale_sender() const;
+  // True if the call's RTP in the range's direction stopped at its end, and the range follows after a pause.
+  bool follows_pause_at_end() const;
   // Returns the time from which an older sender can be the call's own party, or kMaxTimestamp.
   Timestamp get_takeover_time() const;
 

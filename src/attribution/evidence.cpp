@@ -314,6 +314,10 @@ Candidate inspect_candidate(const RangeContext& context, const RangeSource& sour
   if (facts.timing == Timing::kAfterEnd && call_count == 1 && !follows_other_call &&
       keeps_former_port(context, matches))
     facts.timing = Timing::kDuringCall;
+  // The party can have changed its SSRC, or have begun a call whose SDP the capture lacks.
+  if (facts.timing == Timing::kAtEnd && !source.exists() &&
+      std::ranges::none_of(evaluation.matches, &BindingMatch::is_current) && inspector.follows_pause_at_end())
+    facts.timing = Timing::kUnknown;
   if (facts.timing == Timing::kBeforeCall && facts.address < AddressMatch::kHost &&
       may_lack_party_host(context, matches)) {
     facts.address = AddressMatch::kUnknown;

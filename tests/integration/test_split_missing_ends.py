@@ -50,6 +50,7 @@ def test_answer_confirms_early_media_that_starts_long_after_the_offer(tmp_path):
     pytest.param(("relay", "unique", "intervals", 103), id="other_party_on_one_side_of_a_relay"),
     pytest.param(("server", "unique", "intervals", 288), id="offer_without_a_final_response"),
     pytest.param(("relay", "unique", "intervals", 138), id="relay_offer_without_a_final_response"),
+    pytest.param(("relay", "unique", "messages", 56), id="former_port_of_a_call_that_lost_its_other_port"),
     pytest.param(("server", "unique", "directions", 287), id="one_direction_restarts_after_the_bye"),
 ])
 def test_next_call_stays_out_of_the_previous_one(tmp_path, case):

@@ -23,7 +23,7 @@ FILTERS = {"messages": draw_message_filter, "packets": draw_packet_filter,
            "directions": draw_direction_filter, "intervals": draw_interval_filter}
 # Those with the default seeds, and one of each other kind. See journal/unreported-losses.md.
 OPEN_FAILURES = {("relay", "reused", "messages", 8), ("relay", "reused", "packets", 3),
-                 ("relay", "reused", "packets", 4), ("relay", "unique", "messages", 56),
+                 ("relay", "reused", "packets", 4),
                  ("server", "reused", "intervals", 28)}
 
 
