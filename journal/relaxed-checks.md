@@ -169,6 +169,6 @@ It ran no test suite, only `callcap split` on four inputs. Another model repaire
 
 ## A handover in the other call's gap
 
-The carrier judge accepted the packets of a sender's handover in the dump of either call, but only in the gap of the later one. In 6 of the first 72,500 calls with that check, the sender still sent to its
+The carrier judge accepted the packets of a sender's handover in the dump of either call, but only in the gap of the later one. In 8 of the first 102,500 calls with that check, the sender still sent to its
 previous call's port, and the packets were withheld with a gap in that call. The node need never hear of the later call, so it cannot give that one a gap. The judge now also accepts an `ambiguous` gap of the
 other call on the same node and at the same time, and counts such packets. `test_gap_of_the_other_call_covers_only_a_packet_of_their_handover` has the falsified records.
