@@ -54,7 +54,11 @@ class OriginFinder {
     for (const Origin& origin : context_.range.origins) {
       const StreamHistory* source = context_.streams.find_history(origin.stream);
       if (!source || !is_plausible_origin(origin, *source)) continue;
-      const Input input = {source, source->find_range_index(context_.start), origin.has_equal_header};
+      // A source description has the SSRC of its sender, so a report with another SSRC has copied it.
+      const bool is_rewritten =
+          context_.key.kind == StreamKind::kRtcp && source->key.ssrc != context_.key.ssrc;
+      const Input input = {source, source->find_range_index(context_.start),
+                           origin.has_equal_header || is_rewritten};
       if (!is_on_other_host(input)) inputs.push_back(input);
       if (input.has_equal_header && is_named_call(input.get_range().verdict)) own_inputs.push_back(input);
     }

@@ -41,6 +41,11 @@ bool has_origin(const StreamRange& range, uint32_t stream_index) {
                              [&](const Origin& item) { return item.stream.index == stream_index; });
 }
 
+// A transcoder rewrites the first report of compound RTCP, and keeps the source description that follows.
+ByteView skip_first_report(ByteView rtcp) {
+  return rtcp.subspan(std::min<size_t>(rtcp.size(), 4 + 4 * load_be16(rtcp.data() + 2)));
+}
+
 // Of RTP senders with equal addresses and SSRC, keeps those that most likely sent the quoted `prefix`.
 void keep_best_matches(absl::InlinedVector<Stream*, 2>& streams, uint64_t prefix, Timestamp now) {
   const auto get_rank = [&](const Stream* stream) {
@@ -305,7 +310,10 @@ void MediaRecorder::analyze_packet(Stream& stream, const Observation& observatio
   } else {
     if (stream.needs_new_range || may_have_changed_call(state_, stream)) start_range(stream, true);
     const auto hash = static_cast<uint32_t>(hash_bytes(frame.payload));
-    fingerprint = {hash, hash, static_cast<uint32_t>(frame.payload.size())};
+    const ByteView trailer =
+        stream.key.kind == StreamKind::kRtcp ? skip_first_report(frame.payload) : ByteView{};
+    fingerprint = {hash, trailer.empty() ? hash : static_cast<uint32_t>(hash_bytes(trailer)),
+                   static_cast<uint32_t>(frame.payload.size())};
   }
   if (!frame.payload.empty()) {
     find_original(stream, fingerprint);

@@ -17,6 +17,7 @@ ARCHIVE_DIRECTORY = Path(__file__).parents[1] / "carrier/recordings"
     ("icmp-errors-after-short-call", set()),
     ("last-report-to-reused-port", set()),
     ("relay-forwards-foreign-stun", set()),
+    ("relay-rewrites-report-from-undisclosed-port", set()),
     ("relay-reports-from-undisclosed-port", {"in_gap/icmp-early-ambiguous", "in_gap/rtcp-early-ambiguous"}),
     ("relay-loses-session-and-reuses-port",
      {"in_gap/rtcp-answered-ambiguous", "in_gap/rtp-answered-ambiguous"}),
