@@ -4,6 +4,7 @@ import {cancelAllRequests, cancelPageRequests} from './cancellation.js';
 import {createErrorNotice, createHtml, updateNode} from './dom.js';
 import {renderHealthPage} from './health_page.js';
 import {renderMaintenancePage} from './maintenance_page.js';
+import {renderPolicyPage} from './policy_page.js';
 import {renderSearchPage} from './search_page.js';
 import {renderSignInPage} from './sign_in_page.js';
 import {getToken, removeToken, shareToken} from './token.js';
@@ -30,6 +31,7 @@ async function renderRoute() {
       return await renderCallPage(decodeArgument(argument), page === 'provisional', showRoute);
     }
     if (page === 'health') return await renderHealthPage(argument === 'all');
+    if (page === 'policy') return await renderPolicyPage();
     if (page === 'maintenance') return await renderMaintenancePage();
     return await renderSearchPage(new URLSearchParams(argument), navigateTo);
   } catch (error) {

@@ -66,6 +66,15 @@ export function createCard(title, ...children) {
   return createHtml('section', {class: 'card'}, createHtml('h2', {}, title), ...children);
 }
 
+/**
+ * Returns a text input with its label.
+ * @param {string} label
+ * @param {string} name
+ */
+export function createField(label, name, placeholder = '') {
+  return createHtml('label', {}, label, createHtml('input', {name, placeholder, autocomplete: 'off', spellcheck: 'false'}));
+}
+
 /** @param {unknown} error */
 export function createErrorNotice(error) {
   return createHtml('p', {class: 'notice bad', role: 'alert'}, error instanceof Error ? error.message : String(error));

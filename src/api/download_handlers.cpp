@@ -16,6 +16,7 @@
 #include "dump/printable_text.h"
 #include "dump/wav_writer.h"
 #include "manifest/media_expiry.h"
+#include "records/gap_reason.h"
 
 namespace callcap {
 namespace {
@@ -161,6 +162,10 @@ Status remove_expired_audio(pb::Manifest& manifest) {
     if (std::ranges::any_of(record.fragment().track_keys(), [](uint32_t key) { return key % 2 == 0; }))
       return absl::OkStatus();
   }
+  for (const pb::ManifestGap& gap : manifest.gaps()) {
+    if (has_reason(gap, GapReason::kNotRecorded))
+      return absl::InvalidArgumentError("the call has no audio: " + gap.message());
+  }
   return absl::InvalidArgumentError("the call has no audio: its media payloads are past their retention");
 }
 
@@ -265,7 +270,9 @@ ApiResult get_messages(const ApiRequest& request, pb::Manifest manifest) {
 }
 
 ApiResult list_dtmf_events(const ApiRequest& request, pb::Manifest manifest) {
-  const bool has_expired_payloads = !list_reduced_slices(manifest).empty();
+  const bool has_expired_payloads = std::ranges::any_of(manifest.gaps(), [](const pb::ManifestGap& gap) {
+    return has_reason(gap, GapReason::kPayloadExpired) || has_reason(gap, GapReason::kMediaExpired);
+  });
   remove_media_tracks(manifest, pb::BlockLocation::RTP_HEADERS);
   ASSIGN_OR_RETURN(auto download, Download::start_download(request, "fetch_dtmf", std::move(manifest),
                                                            /*signaling_only=*/false));

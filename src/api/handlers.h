@@ -84,6 +84,10 @@ ApiResult get_stop_safety(const ApiRequest& request);
 ApiResult start_maintenance(const ApiRequest& request);
 ApiResult end_maintenance(const ApiRequest& request);
 
+ApiResult list_rules(const ApiRequest& request);
+ApiResult add_rule(const ApiRequest& request);
+ApiResult remove_rule(const ApiRequest& request);
+
 ApiResult get_identity(const ApiRequest& request);
 ApiResult list_tokens(const ApiRequest& request);
 ApiResult create_token(const ApiRequest& request);

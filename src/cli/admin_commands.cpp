@@ -8,15 +8,6 @@
 namespace callcap {
 namespace {
 
-StatusOr<int> send_modification(const ApiClient& client, const std::string& method,
-                                const std::string& target) {
-  return handle_response(client.send_request(method, target), [](const Json& body) {
-    fmt::print("{}\n", get_text(body, "message"));
-    for (const std::string& warning : body.value("warnings", std::vector<std::string>()))
-      fmt::print(stderr, "WARNING: {}\n", warning);
-  });
-}
-
 void add_keep_and_delete_commands(CommandLine& command_line) {
   auto call_id = std::make_shared<std::string>();
   CLI::App& keep = command_line.add_command("keep", "Exempt one call from retention (legal hold)");

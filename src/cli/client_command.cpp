@@ -150,6 +150,15 @@ StatusOr<int> handle_response(const StatusOr<ApiResponse>& response,
   return 0;
 }
 
+StatusOr<int> send_modification(const ApiClient& client, const std::string& method,
+                                const std::string& target) {
+  return handle_response(client.send_request(method, target), [](const Json& body) {
+    fmt::print("{}\n", get_text(body, "message"));
+    for (const std::string& warning : body.value("warnings", std::vector<std::string>()))
+      fmt::print(stderr, "WARNING: {}\n", warning);
+  });
+}
+
 void print_json(const Json& body) {
   fmt::print("{}\n", body.dump(2, ' ', /*ensure_ascii=*/true, Json::error_handler_t::replace));
 }

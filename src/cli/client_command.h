@@ -65,6 +65,9 @@ int report_refusal(const ApiResponse& response, int invalid_request_exit_code = 
 StatusOr<int> handle_response(const StatusOr<ApiResponse>& response,
                               const std::function<void(const Json&)>& print_body,
                               int invalid_request_exit_code = 1);
+// Prints the `message` and the `warnings` of the response.
+StatusOr<int> send_modification(const ApiClient& client, const std::string& method,
+                                const std::string& target);
 void print_json(const Json& body);
 StatusOr<int> print_listing(const ApiClient& client, const ListOptions& options, Listing listing);
 

@@ -26,13 +26,13 @@ CLI::Validator make_unit_converter(const Units& units, int64_t minimum, int64_t 
   return {convert, ""};
 }
 
+}  // namespace
+
 std::string format_duration_option(Duration duration) {
   if (duration % kDay == 0) return fmt::format("{}d", duration / kDay);
   return duration % kSecond == 0 ? fmt::format("{}s", duration / kSecond)
                                  : fmt::format("{}ms", duration / kMillisecond);
 }
-
-}  // namespace
 
 CLI::Option* add_size_option(CLI::App& command, const char* name, uint64_t& size, const char* description) {
   const Units units = {{"", 1},       {"b", 1},        {"kb", 1e3},     {"mb", 1e6},     {"gb", 1e9},

@@ -9,6 +9,7 @@ namespace callcap {
 
 CLI::Option* add_size_option(CLI::App& command, const char* name, uint64_t& size, const char* description);
 
+std::string format_duration_option(Duration duration);
 CLI::Option* add_duration_option(CLI::App& command, const char* name, Duration& duration, Duration minimum,
                                  Duration maximum, const char* description);
 

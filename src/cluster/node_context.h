@@ -11,6 +11,7 @@
 namespace callcap {
 
 class ObjectStore;
+class RuleFollower;
 
 // What a role needs from its node, real or simulated. It outlives the roles.
 struct NodeContext {
@@ -33,6 +34,7 @@ struct NodeContext {
   std::atomic<Duration> rtp_header_retention = 0;
   ObjectStore* object_store = nullptr;  // Null without --object-store.
   Duration object_store_after = 0;
+  RuleFollower* recording_rules = nullptr;  // If null, everything is recorded.
   // What this node has received from each index node, as in pb::WriteMarks. See index/write_marks.h.
   struct WriteMarks {
     Timestamp mark = 0;

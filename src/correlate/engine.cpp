@@ -178,6 +178,12 @@ class Engine::Implementation : public EngineCore {
         get_tracker().set_clock_offset(offset);
         return true;
       }
+      case ControlType::kSelectorFilter: {
+        SelectorFilter filter;
+        if (!read_fields(filter)) return false;
+        get_tracker().set_selector_filter(std::move(filter));
+        return true;
+      }
       case ControlType::kIsolation:
         report_isolation();
         return true;
@@ -241,6 +247,11 @@ void Engine::add_decryption_failure(const DecryptionFailure& failure) {
 void Engine::set_admission(double level, uint64_t call_limit, std::string_view reason) {
   implementation_->log_control(ControlType::kAdmission, Admission{level, call_limit, std::string(reason)});
   implementation_->get_tracker().set_admission(level, call_limit, reason);
+}
+
+void Engine::set_selector_filter(const SelectorFilter& filter) {
+  implementation_->log_control(ControlType::kSelectorFilter, filter);
+  implementation_->get_tracker().set_selector_filter(filter);
 }
 
 void Engine::report_isolation() {

@@ -104,6 +104,8 @@ class Engine {
   // Admits a new call if its priority (a keyed hash of its root Call-ID, in [0, 1)) is below `level` and
   // fewer than `call_limit` calls are active. Other new calls are shed with `reason`.
   void set_admission(double level, uint64_t call_limit, std::string_view reason);
+  // Sets which facts of new calls reach FragmentOrigin::recording on all their nodes. The change is logged.
+  void set_selector_filter(const SelectorFilter& filter);
   // States that no other sniffer, or none of some other site, is reachable at present. Repeat it every few
   // seconds while that holds.
   void report_isolation();

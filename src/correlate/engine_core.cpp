@@ -298,6 +298,9 @@ void EngineCore::drain_cutter() {
   SlicingOutput output = cutter_.take_output();
   std::ranges::move(output.records, std::back_inserter(state_.output.records));
   for (EmittedFragment& fragment : output.fragments) {
+    fragment.origin.recording = tracker_->get_recording_evidence(
+        from_proto(fragment.record.leg()),
+        [this](const std::string& node) { return state_.coverage.get_source_watermark(node); });
     if (!state_.options.store_fragment && fragment.origin.rtp_routes.empty())
       fragment.origin.media_nodes = tracker_->list_media_nodes(from_proto(fragment.record.leg()));
   }

@@ -4,6 +4,7 @@
 
 #include "findings/leg_graph.h"
 #include "findings/media_path.h"
+#include "protocol/dtmf.h"
 #include "protocol/key_hash.h"
 #include "protocol/sip.h"
 #include "protocol/text.h"
@@ -14,8 +15,6 @@ namespace {
 
 using namespace text;
 
-constexpr std::string_view kDigits = "0123456789*#ABCD";  // By event code.
-constexpr size_t kEventSize = 4;
 constexpr uint8_t kEndBit = 0x80;
 constexpr size_t kMaxEventCopyCount = 100'000;
 // A copy on another hop begins within this time of the original's end.
@@ -31,15 +30,6 @@ uint32_t get_ticks_per_millisecond(uint32_t clock_rate, std::string_view codec) 
   if (clock_rate >= 1000) return clock_rate / 1000;
   if (equals_ignoring_case(codec, "opus")) return 48;
   return equals_ignoring_case(codec, "AMR-WB") || equals_ignoring_case(codec, "EVS") ? 16 : 8;
-}
-
-// `value` is a digit or an event code. Returns 0 if it is neither.
-char parse_signal(std::string_view value) {
-  const std::optional<size_t> code = parse_number<size_t>(value);
-  for (size_t index = 0; index < kDigits.size(); ++index) {
-    if (code == index || equals_ignoring_case(value, kDigits.substr(index, 1))) return kDigits[index];
-  }
-  return 0;
 }
 
 // Returns the header and payload of each block of a redundant payload (RFC 2198), or none if it is malformed.
@@ -67,38 +57,6 @@ std::vector<std::pair<RtpHeader, ByteView>> list_redundant_blocks(const RtpHeade
     data = data.subspan(size);
   }
   return blocks;
-}
-
-// Returns the digits of `request`, and sets `duration_ms` if it has one.
-std::string parse_info_body(const SipMessage& request, uint32_t& duration_ms) {
-  const auto has_type = [&](std::string_view type) {
-    return starts_with_ignoring_case(request.content_type, type);
-  };
-  // Other methods report the start and the end of one event separately.
-  if (has_type("audio/telephone-event") && request.method == SipMethod::kInfo) {
-    const ByteView body = as_bytes(request.body);
-    if (body.size() < kEventSize || body[0] >= kDigits.size()) return "";
-    duration_ms = load_be16(&body[2]) / get_ticks_per_millisecond(0, "");
-    return {kDigits[body[0]]};
-  }
-  const bool is_nortel = has_type("application/vnd.nortelnetworks.digits");
-  if (!is_nortel && !has_type("application/dtmf")) return "";
-  std::string digits = {parse_signal(trim_space(request.body))};
-  for (std::string_view body = request.body; !body.empty();) {
-    std::string_view value = take_line(body);
-    const std::string_view name = trim_space(take_until(value, '='));
-    if (!is_nortel && equals_ignoring_case(name, "signal")) digits = {parse_signal(trim_space(value))};
-    // A digit collection has the digits themselves, and no event code.
-    if (is_nortel && equals_ignoring_case(name, "d")) {
-      digits.clear();
-      for (const char& character : value.substr(0, kMaxQueuedEventCount))
-        digits.push_back(parse_signal({&character, 1}));
-    }
-    if (equals_ignoring_case(name, "duration"))
-      duration_ms = parse_number<uint16_t>(trim_space(value)).value_or(0);
-  }
-  std::erase(digits, 0);
-  return digits;
 }
 
 // True if the host or node that receives `input` sends `output`.
@@ -164,7 +122,7 @@ void DtmfLister::add_packet(const MergedPacket& packet) {
   // Legs can give one payload type to different formats.
   const bool may_be_audio = !is_event_codec(hop->codec()) && !equals_ignoring_case(hop->codec(), "red") &&
                             context_.has_payload_type(header.payload_type, make_lower_case(hop->codec()));
-  if (payload.size() == kEventSize || (!is_redundant && !may_be_audio))
+  if (payload.size() == kDtmfEventSize || (!is_redundant && !may_be_audio))
     return add_rtp_events(packet.time, *hop, channel_id, header, payload);
   if (may_be_audio) return;
   for (const auto& [block_header, block] : list_redundant_blocks(header, payload))
@@ -175,22 +133,22 @@ void DtmfLister::add_packet(const MergedPacket& packet) {
 void DtmfLister::add_rtp_events(Timestamp time, const pb::MediaHop& hop, uint64_t channel_id,
                                 RtpHeader header, ByteView payload) {
   if (!context_.has_payload_type(header.payload_type, "telephone-event")) return;
-  while (payload.size() > kEventSize && payload.back() == 0 &&
-         (payload.size() % kEventSize != 0 || load_be32(payload.last(kEventSize).data()) == 0))
-    payload = payload.first(payload.size() - (payload.size() % kEventSize != 0 ? 1 : kEventSize));
-  if (payload.size() % kEventSize != 0) return;
-  for (size_t offset = kEventSize; offset < payload.size(); offset += kEventSize) {
-    if ((payload[offset - kEventSize + 1] & kEndBit) == 0) return;
+  while (payload.size() > kDtmfEventSize && payload.back() == 0 &&
+         (payload.size() % kDtmfEventSize != 0 || load_be32(payload.last(kDtmfEventSize).data()) == 0))
+    payload = payload.first(payload.size() - (payload.size() % kDtmfEventSize != 0 ? 1 : kDtmfEventSize));
+  if (payload.size() % kDtmfEventSize != 0) return;
+  for (size_t offset = kDtmfEventSize; offset < payload.size(); offset += kDtmfEventSize) {
+    if ((payload[offset - kDtmfEventSize + 1] & kEndBit) == 0) return;
   }
   const uint32_t ticks_per_millisecond =
       get_ticks_per_millisecond(context_.get_event_clock_rate(header.payload_type), hop.codec());
-  for (; !payload.empty(); payload = payload.subspan(kEventSize)) {
+  for (; !payload.empty(); payload = payload.subspan(kDtmfEventSize)) {
     const uint16_t duration = load_be16(&payload[2]);
-    if (payload[0] < kDigits.size()) {
+    if (payload[0] < kDtmfDigits.size()) {
       const EventStart start = find_event_start(channel_id, header, payload);
       RtpHeader first_header = header;
       first_header.timestamp = start.timestamp;
-      add_event({time, hop.direction(), "rtp", kDigits[payload[0]],
+      add_event({time, hop.direction(), "rtp", kDtmfDigits[payload[0]],
                  (start.earlier_duration + duration) / ticks_per_millisecond, channel_id},
                 uint64_t{find_event_timestamp(channel_id, first_header, payload)} << 8 | payload[0]);
     }

@@ -157,9 +157,9 @@ void KeyMasker::mask_icmp_error(const PacketId& id, uint16_t link_type, ByteView
   const bool starts_with_message =
       error->quoted.fragment_offset == 0 &&
       (error->quoted.protocol == kProtocolUdp || starts_with_sip_message(as_text(quote)));
-  std::ranges::copy(
-      starts_with_message ? mask_secrets(as_text(quote)) : std::string(quote.size(), kMaskCharacter),
-      get_copied_part(frame, quote, copy).begin());
+  std::ranges::copy(starts_with_message ? mask_secrets(as_text(quote), content_)
+                                        : std::string(quote.size(), kMaskCharacter),
+                    get_copied_part(frame, quote, copy).begin());
   // The quoted checksum also covers the bytes that the quote lacks.
   mask_payload_checksums(link_type, copy);
 }
@@ -168,7 +168,7 @@ MessageResult KeyMasker::handle_message(const TransportMessage& message) {
   std::string_view text = message.text;
   if (const std::optional<HepPacket> hep = parse_hep_packet(text)) text = text.substr(0, hep->size);
   MaskedMessage& entry = messages_[++message_count_] = {message.time};
-  if (const std::string masked = mask_secrets(text); masked != text) {
+  if (const std::string masked = mask_secrets(text, content_); masked != text) {
     const size_t cookie_size = text.starts_with(kImplicitNgCookie) ? kImplicitNgCookie.size() + 1 : 0;
     entry.original = text.substr(std::min(cookie_size, text.size() - 1));
     entry.masked = masked.substr(masked.size() - entry.original.size());

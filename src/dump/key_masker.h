@@ -13,6 +13,8 @@ namespace callcap {
 // message is unknown are masked entirely. So are the checksums of a changed packet.
 class KeyMasker : private MessageSink {
  public:
+  explicit KeyMasker(MaskedContent content = MaskedContent::kSecrets) : content_(content) {}
+
   // Takes the slices in increasing order, and an empty one at the end. Returns the previous slice, because a
   // message can continue in the next.
   std::vector<Fragment> exchange_slice(std::vector<Fragment> fragments);
@@ -38,6 +40,7 @@ class KeyMasker : private MessageSink {
   void handle_other_datagram(Datagram /*datagram*/) override {}
   void handle_overflow(const Overflow& /*overflow*/) override {}
 
+  MaskedContent content_;
   std::map<std::pair<std::string, CaptureInterface>, MessageExtractor> extractors_;
   std::map<int64_t, MaskedMessage> messages_;  // By the MessageOwner::leg_start of handle_message.
   int64_t message_count_ = 0;

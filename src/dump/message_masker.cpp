@@ -45,7 +45,8 @@ bool is_readable_type(std::string_view type, bool is_info) {
 // Every std::string_view that a member function takes is a part of the input.
 class MessageMasker {
  public:
-  explicit MessageMasker(std::string_view input) : input_(input), output_(input) {}
+  MessageMasker(std::string_view input, MaskedContent content)
+      : input_(input), content_(content), output_(input) {}
 
   std::string take_output() { return std::move(output_); }
 
@@ -78,7 +79,7 @@ class MessageMasker {
     if (hep.compressed_payload.empty()) return;
     std::string buffer;
     if (hep.reveals_media || !decompress_hep_payload(hep, buffer)) return mask_text(hep.compressed_payload);
-    MessageMasker masker(hep.payload);
+    MessageMasker masker(hep.payload, content_);
     masker.mask_hep_payload(hep, hep.payload);
     if (masker.output_ == hep.payload) return;
     const std::optional<std::string> compressed = recompress_hep_payload(hep, masker.output_);
@@ -119,6 +120,7 @@ class MessageMasker {
 
   // These can be in any header, body or value.
   void mask_keys_and_credentials(std::string_view message) {
+    if (content_ == MaskedContent::kDigits) return;
     for (const std::string_view credential : find_credentials(message)) mask_text(credential);
     visit_markers(message, {"inline:", "inline%3a", "inline\\u003a"},
                   [&](std::string_view value) { return mask_until(value, " |;\">"); });
@@ -248,13 +250,14 @@ class MessageMasker {
   }
 
   std::string_view input_;
+  MaskedContent content_;
   std::string output_;
 };
 
 }  // namespace
 
-std::string mask_secrets(std::string_view message) {
-  MessageMasker masker(message);
+std::string mask_secrets(std::string_view message, MaskedContent content) {
+  MessageMasker masker(message, content);
   if (const std::optional<HepPacket> hep = parse_hep_packet(message)) {
     masker.mask_hep_packet(*hep);
     masker.mask_text(message.substr(hep->size));

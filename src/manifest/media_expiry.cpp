@@ -5,6 +5,7 @@
 #include "base/hash.h"
 #include "findings/stream_records.h"
 #include "fragment/fragment.h"
+#include "manifest/gap_list.h"
 #include "records/conversions.h"
 #include "records/gap_reason.h"
 
@@ -13,11 +14,64 @@ namespace {
 
 using Content = pb::BlockLocation::Content;
 
+std::string describe_omission(const pb::NotRecorded& note) {
+  const char* omitted = note.content() == pb::BlockLocation::SIGNALING ? "media packets" : "media payloads";
+  const char* cause = note.cause() == pb::NotRecorded::PAUSE ? "the recording was paused under rule"
+                      : note.cause() == pb::NotRecorded::DOUBT
+                          ? "the node could not tell what is demanded by a rule such as"
+                          : "they are excluded by rule";
+  return fmt::format("{} and DTMF digits were not recorded: {} {:016x}", omitted, cause, note.rule_id());
+}
+
+// Returns the reason and the message for a slice with `content`. `note` is that of a rule which has reduced
+// it.
+std::pair<GapReason, std::string> describe_reduction(Content content, const pb::NotRecorded* note) {
+  if (note) return {GapReason::kNotRecorded, describe_omission(*note)};
+  if (content == pb::BlockLocation::RTP_HEADERS)
+    return {GapReason::kPayloadExpired,
+            "media payloads are past their retention; signaling and RTP headers remain"};
+  return {GapReason::kMediaExpired, "media packets are past their retention; signaling remains"};
+}
+
+// Removes the packets that a complete block has without their payloads, and returns their gaps.
+std::vector<pb::ManifestGap> omit_unrecorded_packets(pb::Manifest& manifest) {
+  const std::map<int64_t, Content> slices = list_reduced_slices(manifest);
+  std::map<std::pair<std::string, std::string>, RangeSet> ranges;  // By node and message.
+  for (pb::Record& record : *manifest.mutable_fragments()) {
+    pb::FragmentRecord& fragment = *record.mutable_fragment();
+    const pb::NotRecorded& note = fragment.not_recorded();
+    const bool is_reduced = slices.contains(fragment.slice());
+    if (!fragment.has_not_recorded() || (is_reduced && note.cause() != pb::NotRecorded::PAUSE)) continue;
+    for (const pb::TimeRange& range : note.ranges())
+      ranges[{record.node(), describe_omission(note)}].add_range(from_proto(range));
+    if (is_reduced) continue;
+    for (const uint32_t key : fragment.track_keys()) {
+      RangeSet indexes = get_packet_indexes(note.runs(), key);
+      indexes.remove_ranges(get_packet_indexes(fragment.omitted_runs(), key));
+      for (const auto& [start, end] : indexes.get_ranges())
+        manifest.set_packet_count(manifest.packet_count() -
+                                  std::min<uint64_t>(manifest.packet_count(), end - start));
+    }
+    fragment.mutable_omitted_runs()->MergeFrom(note.runs());
+  }
+  std::vector<pb::ManifestGap> gaps;
+  for (const auto& [key, times] : ranges)
+    append_gaps(gaps, key.first, times, get_gap_reason_name(GapReason::kNotRecorded), key.second);
+  return gaps;
+}
+
 // Records do not tell which tracks with an odd key hold media, so every node of a reduced slice gets a gap.
 std::vector<pb::ManifestGap> list_expiry_gaps(const pb::Manifest& manifest) {
   const std::map<int64_t, Content> slices = list_reduced_slices(manifest);
   std::vector<pb::ManifestGap> gaps;
-  std::map<std::pair<std::string_view, Content>, size_t> gap_indexes;
+  std::map<int64_t, const pb::NotRecorded*> notes;
+  for (const pb::Record& record : manifest.fragments()) {
+    const pb::FragmentRecord& fragment = record.fragment();
+    if (const auto slice = slices.find(fragment.slice());
+        slice != slices.end() && slice->second == fragment.not_recorded().content())
+      notes[slice->first] = &fragment.not_recorded();
+  }
+  std::map<std::pair<std::string_view, std::string>, size_t> gap_indexes;  // By node and message.
   for (const pb::Record& record : manifest.fragments()) {
     const pb::FragmentRecord& fragment = record.fragment();
     const auto slice = slices.find(fragment.slice());
@@ -25,17 +79,14 @@ std::vector<pb::ManifestGap> list_expiry_gaps(const pb::Manifest& manifest) {
       gap_indexes.clear();
       continue;
     }
-    const auto [entry, is_new] = gap_indexes.try_emplace({record.node(), slice->second}, gaps.size());
+    const auto [reason, message] = describe_reduction(slice->second, notes[slice->first]);
+    const auto [entry, is_new] = gap_indexes.try_emplace({record.node(), message}, gaps.size());
     if (is_new) {
-      const bool has_headers = slice->second == pb::BlockLocation::RTP_HEADERS;
       pb::ManifestGap& gap = gaps.emplace_back();
       gap.set_node(record.node());
       gap.mutable_range()->set_start(kMaxTimestamp);
-      gap.set_reason(
-          get_gap_reason_name(has_headers ? GapReason::kPayloadExpired : GapReason::kMediaExpired));
-      gap.set_message(has_headers
-                          ? "media payloads are past their retention; signaling and RTP headers remain"
-                          : "media packets are past their retention; signaling remains");
+      gap.set_reason(get_gap_reason_name(reason));
+      gap.set_message(message);
     }
     pb::TimeRange& range = *gaps[entry->second].mutable_range();
     const Timestamp slice_start = get_slice_start(fragment.slice());
@@ -92,7 +143,8 @@ void remove_media_tracks(pb::Manifest& manifest, Content content) {
 }
 
 void report_expired_media(pb::Manifest& manifest) {
-  const std::vector<pb::ManifestGap> expiry_gaps = list_expiry_gaps(manifest);
+  std::vector<pb::ManifestGap> expiry_gaps = list_expiry_gaps(manifest);
+  std::ranges::move(omit_unrecorded_packets(manifest), std::back_inserter(expiry_gaps));
   if (expiry_gaps.empty()) return;
   remove_media_tracks(manifest, pb::BlockLocation::SIGNALING);
   uint64_t hash = hash_text(manifest.revision());

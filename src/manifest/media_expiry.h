@@ -20,7 +20,8 @@ std::map<int64_t, pb::BlockLocation::Content> list_reduced_slices(const pb::Mani
 // Removes the media tracks of the slices that have `content` or less.
 void remove_media_tracks(pb::Manifest& manifest, pb::BlockLocation::Content content);
 
-// Makes the tracks, packet count, gaps and revision describe the reduced slices. Findings and streams stay.
+// Makes the tracks, packet count, gaps and revision describe the reduced slices, and what recording rules
+// have left out. Findings and streams stay.
 void report_expired_media(pb::Manifest& manifest);
 
 }  // namespace callcap

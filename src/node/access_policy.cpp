@@ -12,6 +12,7 @@
 #include "index/rpc_methods.h"
 #include "index/segment_check.h"
 #include "index/write_permission.h"
+#include "rules/rule_store.h"
 #include "sniffer/rpc_methods.h"
 #include "store/segment_catalog.h"
 #include "store/store_rpc.h"
@@ -56,13 +57,14 @@ constexpr std::pair<std::string_view, RoleMask> kRequiredRoles[] = {
     {kFindPendingCall.name, kApiRole},
     {kAppendDeletionLog.name, kIndexRole | kApiRole},
     {kCheckSegments.name, kApiRole},
+    {kFollowRules.name, kSnifferRole | kStoreRole},
     {kGetClusterMetrics.name, kApiRole},
 };
 
 // These requests or their responses carry packets, block keys or numbers. Any node can write to etcd, so only
 // the destination's certificate shows that it has the role.
-constexpr std::string_view kIndexMethods[] = {kWriteRows.name, kReadRows.name, kSearchCalls.name,
-                                              kListDigests.name, kExchangeState.name};
+constexpr std::string_view kIndexMethods[] = {kWriteRows.name,   kReadRows.name,      kSearchCalls.name,
+                                              kListDigests.name, kExchangeState.name, kFollowRules.name};
 constexpr std::string_view kStoreMethods[] = {
     kWriteMirror.name,    kGetLogTail.name, kReadMirror.name,  kWriteFragments.name, kAppendPiece.name,
     kReadChunkRange.name, kReadPieces.name, kCheckChunks.name, kRebuildChunk.name,   kKeepBlock.name};

@@ -29,6 +29,7 @@
 #include "node/store_directories.h"
 #include "object_store/s3_location.h"
 #include "object_store/s3_store.h"
+#include "rules/rule_follower.h"
 #include "runtime/blocking_wait.h"
 #include "runtime/posix_disk.h"
 #include "store/segment.h"
@@ -210,6 +211,7 @@ class Node {
                      *clock_);
     context_->object_store = object_store_.get();
     context_->object_store_after = options_.object_store_after;
+    context_->recording_rules = &recording_rules_.emplace(*context_);
     update_retention();
     loop_.spawn_task(certificate_renewer_.emplace(*context_, credentials_).maintain_certificate());
     if (options_.is_index) serve_certificate_renewals(*context_, options_.credentials_directory);
@@ -379,6 +381,7 @@ class Node {
   std::optional<Peers> peers_;
   std::optional<SynchronizedClock> clock_;
   std::optional<NodeContext> context_;
+  std::optional<RuleFollower> recording_rules_;
   std::optional<CertificateRenewer> certificate_renewer_;
   std::optional<NodeRoles> roles_;
   std::unique_ptr<ApiServer> api_server_;

@@ -6,6 +6,7 @@
 #include "index/segment_check.h"
 #include "index/write_marks.h"
 #include "node/node_alerts.h"
+#include "rules/rule_store.h"
 #include "sniffer/mirror_role.h"
 #include "store/segment_migrator.h"
 #include "store/store_role.h"
@@ -56,6 +57,7 @@ Task<> NodeRoles::start_index_role(KeyValueStore& index_store, Timestamp* reside
     return check_local_segments(context_, std::move(request));
   });
   serve_cluster_metrics(context_);
+  if (context_.recording_rules) serve_rules(context_, *index_client_);
 }
 
 Task<> NodeRoles::start_storage_roles(RoleResources resources) {

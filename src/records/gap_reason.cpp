@@ -40,6 +40,8 @@ const char* get_gap_reason_name(GapReason reason) {
       return "media_expired";
     case GapReason::kNodeDown:
       return "node_down";
+    case GapReason::kNotRecorded:
+      return "not_recorded";
     case GapReason::kNotYetPublished:
       return "not_yet_published";
     case GapReason::kPayloadExpired:

@@ -24,6 +24,7 @@ enum class GapReason : uint8_t {
   kLimitExceeded,
   kMediaExpired,
   kNodeDown,
+  kNotRecorded,
   kNotYetPublished,
   kPayloadExpired,
   kRelayOutage,

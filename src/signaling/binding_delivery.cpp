@@ -94,6 +94,7 @@ void start_local_binding(TrackerState& state, Leg& leg, Binding binding) {
   if (binding.is_shared) state.shared_bindings.emplace(binding.local, leg.id, binding.id);
   // Unrelated calls can have equal TCP addresses.
   if (!binding.is_tcp && binding.local.port != 0) link_by_binding(state, leg, binding);
+  leg.has_encrypted_media |= binding.is_encrypted;
   binding.identity = leg.get_packet_identity();
   binding.call_start = leg.call_start;
   state.output.bindings.push_back(binding);

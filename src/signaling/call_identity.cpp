@@ -2,6 +2,7 @@
 
 #include "records/conversions.h"
 #include "signaling/previous_calls.h"
+#include "signaling/recording_selection.h"
 
 namespace callcap::signaling {
 namespace {
@@ -157,6 +158,7 @@ pb::SignalingItem make_peer_item(const TrackerState& state, const Leg& leg) {
     item.mutable_refusal()->set_node(state.node_names[leg.refusing_node]);
     item.mutable_refusal()->set_reason(leg.refusal_reason);
   }
+  write_selection(leg, item);
   return item;
 }
 
@@ -190,7 +192,8 @@ LegPeer& add_leg_peer(TrackerState& state, Leg& leg, NodeId node, bool is_inform
   const auto known = std::ranges::find(leg.peers, node, &LegPeer::node);
   if (known != leg.peers.end()) return *known;
   // Without an item, a node takes a leg for the root of an admitted call.
-  if (!is_informed && (leg.ancestry.depth > 0 || leg.admission == Admission::kShed)) {
+  if (!is_informed &&
+      (leg.ancestry.depth > 0 || leg.admission == Admission::kShed || !leg.selection.is_empty())) {
     send_peer_item(state, node, make_peer_item(state, leg));
   }
   return leg.peers.emplace_back(LegPeer{node});
@@ -218,7 +221,8 @@ void apply_peer_identity(TrackerState& state, Leg& leg, NodeId sender, const pb:
   if (item.has_ancestry()) update_ancestry(state, leg, ancestry, sender);
   if (item.has_refusal())
     shed_leg(state, leg, state.get_node_id(item.refusal().node()), item.refusal().reason(), sender);
-  const bool is_informed = item.ancestry().depth() == leg.ancestry.depth &&
+  const bool has_selection = apply_peer_selection(state, leg, sender, item);
+  const bool is_informed = has_selection && item.ancestry().depth() == leg.ancestry.depth &&
                            item.has_refusal() == (leg.admission == Admission::kShed);
   add_leg_peer(state, leg, sender, is_informed);
   if (leg.admission == Admission::kUndecided) {
@@ -253,6 +257,7 @@ void inherit_identity(TrackerState& state, Leg& child, Leg& parent) {
   child.parents = {parent.id};
   if (parent.children.size() == kMaxChildCount) parent.children.erase(parent.children.begin());
   parent.children.push_back(child.id);
+  share_selection(state, child, parent);
   child.is_refusable &= is_in_setup(state, parent) && !joins_established_call(child, parent);
   // A leg that joins an established call has media of its own, which starts later.
   if (parent.get_answer_time() == 0) child.call_start = std::min(child.call_start, parent.call_start);
@@ -265,6 +270,15 @@ void inherit_identity(TrackerState& state, Leg& child, Leg& parent) {
   } else if (child.admission == Admission::kUndecided) {
     child.admission = parent.admission;
   }
+}
+
+void announce_to_call(TrackerState& state, Leg& first, NodeId source,
+                      const std::function<bool(Leg&)>& change_leg) {
+  traverse_linked_legs(state, first, [&](Leg& leg) {
+    if (!change_leg(leg)) return false;
+    send_to_peers(state, leg, make_peer_item(state, leg), &leg == &first ? source : kNoNode);
+    return true;
+  });
 }
 
 void record_media_activity(TrackerState& state, Leg& first, NodeId source) {

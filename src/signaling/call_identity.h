@@ -28,6 +28,10 @@ bool is_earlier_alias(const TrackerState& state, const Leg& leg, const Ancestry&
 void reset_identity(TrackerState& state, Leg& leg, Timestamp call_start);
 // Makes `child` part of the call of `parent`.
 void inherit_identity(TrackerState& state, Leg& child, Leg& parent);
+// Calls `change_leg` with `first`, and with the linked legs of each leg for which it returns true. The peers
+// of these legs get an item, except `source`.
+void announce_to_call(TrackerState& state, Leg& first, NodeId source,
+                      const std::function<bool(Leg&)>& change_leg);
 // Notes that the call of `first` has media. Once per hour of the call, that reaches its other legs and every
 // peer except `source`, so that a node without media does not forget the call.
 void record_media_activity(TrackerState& state, Leg& first, NodeId source);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/recording_selectors.h"
 #include "dialog/dialog_state.h"
 #include "signaling/leg_limits.h"
 #include "signaling/media_changes.h"
@@ -423,6 +424,26 @@ struct LegTableEntries {
   }
 };
 
+// Equal in all legs of a call, on all its nodes, once recording_selection.h has propagated it.
+struct RecordingSelection {
+  std::vector<RecordingSelector> selectors;
+  bool is_confirmed = false;  // As in RecordingEvidence.
+
+  bool is_empty() const { return selectors.empty() && !is_confirmed; }
+  void serialize(auto& archive) { archive(selectors, is_confirmed); }
+};
+
+// Maintained by recording_selection.h. It outlasts a reuse of the LegId, because the packets of the earlier
+// call may not be emitted yet.
+struct LegRecording {
+  RecordingSelection selection;
+  std::string command_digits;  // For match_dtmf_digit.
+  uint64_t last_info_id = 0;
+  bool has_encrypted_media = false;
+
+  void serialize(auto& archive) { archive(selection, command_digits, last_info_id, has_encrypted_media); }
+};
+
 // What one node knows of a leg, from its own packets or from other nodes. Times are 0 until they are known.
 struct Leg : LegParties,
              dialog::DialogState,
@@ -432,6 +453,7 @@ struct Leg : LegParties,
              LegBindings,
              LegPublication,
              LegCopyTimes,
+             LegRecording,
              LegTableEntries {
   LegId id;
   Timestamp start = 0;                // Of the first SIP or control message on this node.
@@ -487,7 +509,8 @@ struct Leg : LegParties,
             is_originated, is_transit, is_start_missed, is_setup_divided, sip_addresses, previous_calls,
             first_tag_hash, has_accepted_request, subscription_end, is_off_route, route_node, route_hop,
             caller_node, copy_evidence, received_route_hash, has_missed_invite, first_message,
-            callee_tag_hashes, transaction_keys, is_started_by_offer, replaces_open_session);
+            callee_tag_hashes, transaction_keys, is_started_by_offer, replaces_open_session,
+            static_cast<LegRecording&>(*this));
   }
 };
 

@@ -20,6 +20,7 @@
 #include "signaling/linking.h"
 #include "signaling/missing_copies.h"
 #include "signaling/previous_calls.h"
+#include "signaling/recording_selection.h"
 #include "signaling/sip_address_moves.h"
 
 namespace callcap::signaling {
@@ -405,6 +406,7 @@ void apply_message(TrackerState& state, const DialogMatch& match, const SipMessa
   link_by_message(state, leg, event);
   // Another node may be about to name the root, from which the priority follows.
   if (leg.is_entry && leg.parents.empty()) decide_admission(state, leg);
+  select_by_message(state, leg, event);
   add_neighbors(state, leg, hop);
   expect_indirect_hops(state, leg, event);
   update_route(state, leg, event);

@@ -24,6 +24,7 @@
 #include "signaling/outside_b2bua.h"
 #include "signaling/previous_calls.h"
 #include "signaling/questions.h"
+#include "signaling/recording_selection.h"
 #include "signaling/refer_subscription.h"
 #include "signaling/relay_handler.h"
 #include "signaling/remote_invites.h"
@@ -156,7 +157,7 @@ class Tracker::Implementation : public SignalingSink {
 
   void serialize(auto& archive) {
     archive(input_, relays_, gateways_, history_, shared_gaps_, channels_, undecoded_, sip_moves_, lookup_,
-            turn_, remote_invites_, early_invites_, decryption_gaps_);
+            turn_, remote_invites_, early_invites_, decryption_gaps_, state_.selector_filter);
   }
 
  private:
@@ -452,6 +453,15 @@ std::vector<std::string> Tracker::list_media_nodes(const LegId& leg) {
       nodes.push_back(node);
   }
   return nodes;
+}
+
+void Tracker::set_selector_filter(SelectorFilter filter) {
+  implementation_->get_state().selector_filter = std::move(filter);
+}
+
+std::shared_ptr<const RecordingEvidence> Tracker::get_recording_evidence(
+    const LegId& leg, const std::function<Timestamp(const std::string&)>& get_watermark) const {
+  return make_recording_evidence(implementation_->get_state(), leg, get_watermark);
 }
 
 void Tracker::report_isolation() {

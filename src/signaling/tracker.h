@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "base/decryption_failure.h"
+#include "base/recording_selectors.h"
 #include "base/status.h"
 #include "base/table_use.h"
 #include "base/topology.h"
@@ -111,6 +112,12 @@ class Tracker {
   Timestamp find_dialog_end(const LegId& leg, Timestamp time) const;
   // Returns the other nodes that own or owned a media address of `leg`.
   std::vector<std::string> list_media_nodes(const LegId& leg);
+  // See Engine::set_selector_filter.
+  void set_selector_filter(SelectorFilter filter);
+  // Returns null if no recording rule can apply to `leg`. `get_watermark` returns the time until which a node
+  // has sent all its items.
+  std::shared_ptr<const RecordingEvidence> get_recording_evidence(
+      const LegId& leg, const std::function<Timestamp(const std::string&)>& get_watermark) const;
   // See Engine::report_isolation.
   void report_isolation();
   // See Engine::set_admission.

@@ -68,6 +68,7 @@ struct TrackerState {
   Timestamp last_copy_time = 0;  // The nominal time of the latest HEP copy in a leg.
   linking::LinkHistory link_history;
   RemovedLegs removed_legs;
+  SelectorFilter selector_filter;
   TrackerStatistics statistics;
   TrackerOutput output;
 

@@ -15,6 +15,9 @@ struct EmittedFragment {
   uint64_t storage_key = 0;
   FragmentOrigin origin;
 
+  pb::FragmentRecord& get_fact() {
+    return record.has_withheld() ? *record.mutable_withheld() : *record.mutable_fragment();
+  }
   size_t get_size() const { return content.tracks.size() + content.payloads.size(); }
 };
 

@@ -1,4 +1,4 @@
-callcap_add_module(sniffer DEPENDS callcap_cluster callcap_correlate callcap_directory callcap_index callcap_tls
+callcap_add_module(sniffer DEPENDS callcap_cluster callcap_correlate callcap_directory callcap_index callcap_rules callcap_tls
   PkgConfig::zstd
   TEST_DEPENDS callcap_simulator)
 # With aliases, Clang 19 does not emit a constructor that only multiversioned functions call.

@@ -151,6 +151,8 @@ CaptureInput CaptureLoop::prepare_input() {
   if (auto topology = context_.membership.get_view()->get_topology(); topology != topology_) {
     input.topology = topology_ = std::move(topology);
   }
+  if (context_.recording_rules && context_.recording_rules->get_filter() != selector_filter_)
+    input.selector_filter = selector_filter_ = context_.recording_rules->get_filter();
   return input;
 }
 

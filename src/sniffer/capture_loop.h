@@ -84,6 +84,7 @@ class CaptureLoop {
   AdmissionController admission_controller_;
 
   std::shared_ptr<const Topology> topology_;
+  std::shared_ptr<const SelectorFilter> selector_filter_;
   std::deque<UncommittedBatch> uncommitted_;
   size_t unlogged_update_count_ = 0;  // Peer updates in committed batches without a durable copy.
   bool has_written_batch_ = false;

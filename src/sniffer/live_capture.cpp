@@ -119,6 +119,7 @@ void LiveCapture::apply_input(const CaptureInput& input) {
     engine.add_capture_loss({CaptureLoss::Scope::kFilterDelay, filter_delay});
   if (input.is_isolated) engine.report_isolation();
   if (input.topology) engine.set_topology(input.topology);
+  if (input.selector_filter) engine.set_selector_filter(*input.selector_filter);
   if (input.admission) {
     engine.set_admission(input.admission->level, input.admission->call_limit, input.admission->reason);
   }

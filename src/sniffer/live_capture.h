@@ -19,9 +19,10 @@ struct CaptureStart {
 
 // What the event loop gives the capture thread for one poll.
 struct CaptureInput {
-  Timestamp now = 0;                         // Monotonic.
-  std::shared_ptr<const Topology> topology;  // Null if unchanged.
-  std::optional<Admission> admission;        // Set if changed.
+  Timestamp now = 0;                                      // Monotonic.
+  std::shared_ptr<const Topology> topology;               // Null if unchanged.
+  std::shared_ptr<const SelectorFilter> selector_filter;  // Null if unchanged.
+  std::optional<Admission> admission;                     // Set if changed.
   std::vector<pb::PeerUpdate> peer_updates;
   size_t skipped_update_count = 0;  // Further updates, which are acknowledged without effect.
   std::optional<std::string> committed_position;

@@ -28,7 +28,7 @@ LogPublisher::LogPublisher(NodeContext& context, StoreClient& store, Publisher& 
       mirror_(mirror),
       memory_limit_(memory_limit),
       received_(get_later_progress(published, live_start)),
-      pipeline_(context.loop, store, publisher, received_) {
+      pipeline_(context.loop, store, publisher, received_, context.recording_rules) {
   if (!published.has_reached(live_start)) {
     // The restored engine reports the earlier packets of a later binding as a gap.
     deferred_ranges_.push_back(

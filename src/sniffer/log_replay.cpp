@@ -24,7 +24,7 @@ LogReplay::LogReplay(NodeContext& context, StoreClient& store, Publisher& publis
       publisher_(publisher),
       log_(std::move(log)),
       start_(start),
-      pipeline_(context.loop, store, publisher, start),
+      pipeline_(context.loop, store, publisher, start, context.recording_rules),
       crash_guard_(context.disk, fmt::format("replay-{:016x}", log_.id)),
       unread_files_(std::move(files)) {
   const auto later_files = unread_files_.upper_bound(get_slice(start.time));

@@ -28,24 +28,50 @@ void OutputPipeline::submit_output(BatchOutput output) {
                                                            .receipts = std::move(output.receipts),
                                                            .coverage = std::move(output.coverage)});
   for (pb::Record& record : output.records) publish_record(std::move(record));
+  if (filter_ && output.progress.sequence != 0)
+    filter_->add_batch(output.progress.sequence, output.progress.time);
+  std::vector<EmittedFragment> selected;
   for (EmittedFragment& fragment : output.fragments) {
-    loop_.spawn_task(store_fragment(std::move(fragment), batch));
+    if (filter_ && fragment.origin.recording) {
+      selected.push_back(std::move(fragment));
+    } else {
+      loop_.spawn_task(store_fragment(std::move(fragment), batch));
+    }
   }
+  if (!selected.empty()) loop_.spawn_task(filter_and_store_fragments(std::move(selected), batch));
   --batch.unstored_count;
+  publish_stored_batches();
+}
+
+Task<> OutputPipeline::filter_and_store_fragments(std::vector<EmittedFragment> fragments,
+                                                  StoringBatch& batch) {
+  size_t size = 0;
+  for (const EmittedFragment& fragment : fragments) size += fragment.get_size();
+  unstored_size_ += size;
+  co_await filter_->apply_rules(fragments);
+  unstored_size_ -= size;
+  for (EmittedFragment& fragment : fragments) {
+    if (fragment.get_size() != 0) {
+      loop_.spawn_task(store_fragment(std::move(fragment), batch));
+    } else {
+      publish_record(std::move(fragment.record));
+      --batch.unstored_count;
+    }
+  }
   publish_stored_batches();
 }
 
 Task<> OutputPipeline::store_fragment(EmittedFragment fragment, StoringBatch& batch) {
   unstored_size_ += fragment.get_size();
   const bool is_withheld = fragment.record.has_withheld();
-  pb::FragmentRecord& fact =
-      is_withheld ? *fragment.record.mutable_withheld() : *fragment.record.mutable_fragment();
+  pb::FragmentRecord& fact = fragment.get_fact();
   const int64_t slice = fact.slice();
   StatusOr<pb::BlockLocation> location;
   ++active_write_count_;
   for (int failure_count = 0;;) {
-    location = co_await store_.write_fragment(fragment.placement_key, slice, fragment.content,
-                                              std::exchange(fragment.origin, {}));
+    location =
+        co_await store_.write_fragment(fragment.placement_key, slice, fragment.content,
+                                       std::exchange(fragment.origin, {.policy = fragment.origin.policy}));
     if (location.ok() || absl::IsInvalidArgument(location.status())) break;
     co_await sleep_for(loop_, kStoreRetryDelay);
     if (++failure_count > kUnqueuedRetryCount) co_await wait_for_retry();

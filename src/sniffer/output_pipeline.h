@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "index/publisher.h"
+#include "rules/recording_filter.h"
 #include "runtime/synchronization.h"
 #include "sniffer/logged_engine.h"
 #include "store/store_client.h"
@@ -14,8 +15,11 @@ namespace callcap {
 // succeeds. Used on the event loop only. Destroy it only when is_drained(), or after the loop has stopped.
 class OutputPipeline {
  public:
-  OutputPipeline(EventLoop& loop, StoreClient& store, Publisher& publisher, LogProgress start)
-      : loop_(loop), store_(store), publisher_(publisher), acknowledged_(start) {}
+  OutputPipeline(EventLoop& loop, StoreClient& store, Publisher& publisher, LogProgress start,
+                 RuleFollower* rules = nullptr)
+      : loop_(loop), store_(store), publisher_(publisher), acknowledged_(start) {
+    if (rules) filter_.emplace(loop, *rules);
+  }
 
   void submit_output(BatchOutput output);
   void publish_record(pb::Record record) { last_item_ = publisher_.publish_record(std::move(record)); }
@@ -45,6 +49,7 @@ class OutputPipeline {
     uint64_t last_item = 0;  // A Publisher sequence number.
   };
 
+  Task<> filter_and_store_fragments(std::vector<EmittedFragment> fragments, StoringBatch& batch);
   Task<> store_fragment(EmittedFragment fragment, StoringBatch& batch);
   Task<> wait_for_retry();
   void start_queued_retry();
@@ -53,6 +58,7 @@ class OutputPipeline {
   EventLoop& loop_;
   StoreClient& store_;
   Publisher& publisher_;
+  std::optional<RecordingFilter> filter_;
   std::deque<StoringBatch> storing_;
   std::deque<PublishingBatch> publishing_;
   std::deque<Future<bool>> queued_retries_;

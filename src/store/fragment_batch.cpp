@@ -46,6 +46,12 @@ StatusOr<std::vector<SerializedFragment>> take_fragments(std::vector<SharedBytes
   return fragments;
 }
 
+StoragePolicy get_storage_policy(const pb::WriteFragmentsRequest& request, uint32_t index) {
+  const auto entry = request.policies().find(index);
+  if (entry == request.policies().end()) return {};
+  return {entry->second.content(), entry->second.payload_retention()};
+}
+
 int FragmentBatch::add_fragment(Entry entry) {
   size_ += entry.estimate_sent_size();
   entries_.push_back(std::move(entry));
@@ -59,6 +65,11 @@ WithAttachments<pb::WriteFragmentsRequest> FragmentBatch::encode_request(const D
     // A malformed fragment is sent as it is, and the encoder refuses it.
     if (entry.needs_packing())
       fragment = pack_fragment(fragment, entry.peer_track_keys, key).value_or(fragment);
+    if (entry.policy != StoragePolicy()) {
+      auto& policy = (*request.body.mutable_policies())[request.body.placement_keys_size()];
+      policy.set_content(static_cast<pb::BlockLocation::Content>(entry.policy.content));
+      policy.set_payload_retention(entry.policy.payload_retention);
+    }
     request.body.add_placement_keys(entry.placement_key);
     if (!entry.srtp_keys.keys.empty())
       *request.body.add_srtp_keys() = make_keys_message(entry.placement_key, entry.srtp_keys);

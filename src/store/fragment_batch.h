@@ -1,6 +1,7 @@
 #pragma once
 
 #include "codec/call_keys.h"
+#include "fragment/fragment_origin.h"
 #include "runtime/event_loop.h"
 #include "store/packed_fragment.h"
 #include "store/store_rpc.h"
@@ -15,6 +16,8 @@ StatusOr<std::vector<SerializedFragment>> take_fragments(std::vector<SharedBytes
 // Omits invalid keys.
 CallKeys from_proto(const pb::CallKeys& message);
 
+StoragePolicy get_storage_policy(const pb::WriteFragmentsRequest& request, uint32_t index);
+
 // The fragments of one WriteFragmentsRequest. Used on the event loop only.
 class FragmentBatch {
  public:
@@ -23,6 +26,7 @@ class FragmentBatch {
     SerializedFragment fragment;
     std::vector<uint32_t> peer_track_keys;  // See pack_fragment. Without any, the fragment is sent complete.
     CallKeys srtp_keys;
+    StoragePolicy policy;
 
     bool needs_packing() const { return !peer_track_keys.empty(); }
     size_t get_complete_size() const { return fragment.tracks.size() + fragment.payloads.size(); }

@@ -57,6 +57,7 @@ Task<StatusOr<pb::BlockLocation>> FragmentSender::write_fragment(uint64_t placem
                                                                  FragmentOrigin origin) {
   const bool is_backlog = get_time_until(slice, kMaxSliceEncodeDelay) < 0;
   CallKeys keys = srtp_keys_.merge_keys(placement_key, slice, {origin.srtp_keys});
+  const StoragePolicy policy = origin.policy;
   EncoderPlanner::Placement placement;
   if (origin.is_live && !is_backlog) {
     placement = co_await planner_.place_fragment(placement_key, slice, std::move(origin));
@@ -67,9 +68,10 @@ Task<StatusOr<pb::BlockLocation>> FragmentSender::write_fragment(uint64_t placem
       placement.lacks_rtp ? placement_key % count_signaling_encoders() : placement_key;
   const std::optional<std::string> node = is_planned ? placement.encoder : choose_node(ranking_key, {});
   if (!node) co_return absl::UnavailableError("the cluster has no store node");
-  const BatchEntry entry = add_to_batch(
-      {*node, slice}, {placement_key, fragment, std::move(placement.peer_track_keys), std::move(keys)},
-      is_backlog ? kLateSendWindow : get_send_window(slice));
+  const BatchEntry entry =
+      add_to_batch({*node, slice},
+                   {placement_key, fragment, std::move(placement.peer_track_keys), std::move(keys), policy},
+                   is_backlog ? kLateSendWindow : get_send_window(slice));
   Batch& batch = *entry.batch;
   if (batch.first_attempts.empty()) context_.loop.spawn_task(resume_first_attempts(entry.batch));
   co_await Suspend{[&](std::coroutine_handle<> handle) { batch.first_attempts.push_back(handle); }};
@@ -78,12 +80,13 @@ Task<StatusOr<pb::BlockLocation>> FragmentSender::write_fragment(uint64_t placem
     if (is_final_status(location.status())) co_return location;
     if (is_planned && !batch.response.get_value().ok()) backoff_.record_failure(*node);
   }
-  co_return co_await retry_write(entry, placement_key, std::move(fragment));
+  co_return co_await retry_write(entry, placement_key, std::move(fragment), policy);
 }
 
 Task<StatusOr<pb::BlockLocation>> FragmentSender::retry_write(BatchEntry first_attempt,
                                                               uint64_t placement_key,
-                                                              SerializedFragment fragment) {
+                                                              SerializedFragment fragment,
+                                                              StoragePolicy policy) {
   const int64_t slice = first_attempt.batch->key.second;
   std::vector<std::string> tried_nodes = {first_attempt.batch->key.first};
   TaskGroup<StatusOr<pb::BlockLocation>> attempts(context_.loop);
@@ -102,8 +105,8 @@ Task<StatusOr<pb::BlockLocation>> FragmentSender::retry_write(BatchEntry first_a
       node = choose_node(placement_key, tried_nodes);
     Duration timeout = kMaxTimestamp;
     if (node) {
-      attempts.add_task(
-          wait_for_location(add_to_batch({*node, slice}, {placement_key, fragment}, get_send_window(slice))));
+      attempts.add_task(wait_for_location(
+          add_to_batch({*node, slice}, {placement_key, fragment, {}, {}, policy}, get_send_window(slice))));
       tried_nodes.push_back(*node);
       timeout = get_failover_timeout(slice);
     } else if (attempts.get_pending_count() == 0) {

@@ -37,7 +37,7 @@ class FragmentSender {
   };
 
   Task<StatusOr<pb::BlockLocation>> retry_write(BatchEntry first_attempt, uint64_t placement_key,
-                                                SerializedFragment fragment);
+                                                SerializedFragment fragment, StoragePolicy policy);
   std::optional<std::string> choose_node(uint64_t placement_key, const std::vector<std::string>& tried_nodes);
   size_t count_signaling_encoders() const;
   Duration get_time_until(int64_t slice, Duration delay_after_end) const;

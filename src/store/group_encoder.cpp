@@ -33,7 +33,8 @@ void encode_group(FragmentGroup& group, const TierEncoder& encoder, SrtpKeyCache
     if (fragment.ok()) fragments.push_back(*std::move(fragment));
   }
   if (!is_final && std::ranges::count(group.outcomes, FragmentOutcome::kUnrestored) != 0) return;
-  group.blocks = encoder.encode_blocks(fragments, srtp_keys.collect_keys(group.placement_key, fragments));
+  group.blocks =
+      encoder.encode_blocks(fragments, srtp_keys.collect_keys(group.placement_key, fragments), group.policy);
   group.fragments.clear();
 }
 

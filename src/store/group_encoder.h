@@ -18,6 +18,7 @@ enum class FragmentOutcome : uint8_t { kEncoded, kMalformed, kUnrestored };
 // The input and the result of one block.
 struct FragmentGroup {
   uint64_t placement_key = 0;
+  StoragePolicy policy;
   std::vector<ReceivedFragment> fragments;
   std::vector<TierBlock> blocks;
   std::vector<FragmentOutcome> outcomes;  // One per fragment.

@@ -2,6 +2,7 @@
 
 #include "cluster/node_context.h"
 #include "codec/block.h"
+#include "fragment/fragment_origin.h"
 #include "store/segment.h"
 
 // The copies of a block with which payloads, RTP headers and signaling expire at different times.
@@ -29,13 +30,16 @@ class TierEncoder {
  public:
   explicit TierEncoder(const NodeContext& context);
 
-  // Returns the complete block, followed by any with less content and a longer retention. The last has no
-  // retention limit. Thread-safe.
-  std::vector<TierBlock> encode_blocks(std::span<const Fragment> fragments, CallKeys srtp_keys) const;
+  // Returns the block with the content of `policy`, followed by any with less content and a longer retention.
+  // The last has no retention limit. Thread-safe.
+  std::vector<TierBlock> encode_blocks(std::span<const Fragment> fragments, CallKeys srtp_keys,
+                                       const StoragePolicy& policy = {}) const;
 
  private:
+  std::vector<RetentionTier> list_tiers(const StoragePolicy& policy) const;
+
   uint32_t version_;
-  std::vector<RetentionTier> tiers_;
+  std::array<Duration, 3> retentions_;  // By content.
 };
 
 }  // namespace callcap

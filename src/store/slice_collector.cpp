@@ -37,6 +37,7 @@ Task<StatusOr<pb::WriteFragmentsResponse>> SliceCollector::write_fragments(
   fragments.reserve(contents.size());
   for (uint32_t index = 0; index < contents.size(); ++index) {
     fragments.push_back(add_fragment(body.slice(), body.placement_keys(index),
+                                     get_storage_policy(body, index),
                                      {std::move(contents[index]), body.sender(), body.batch_id(), index}));
   }
 
@@ -68,6 +69,7 @@ Task<> SliceCollector::expire_srtp_keys() {
 }
 
 SliceCollector::PendingFragment SliceCollector::add_fragment(int64_t slice, uint64_t placement_key,
+                                                             const StoragePolicy& policy,
                                                              ReceivedFragment received) {
   const SerializedFragment& fragment = received.content;
   ++statistics_.fragment_count;
@@ -79,11 +81,12 @@ SliceCollector::PendingFragment SliceCollector::add_fragment(int64_t slice, uint
   Collection& collection = entry->second;
   const size_t size =
       (fragment.tracks.size() + fragment.payloads.size()) * (is_packed(fragment) ? kTypicalPackingRatio : 1);
-  const auto [group_index, is_new_key] = collection.group_indexes.try_emplace(placement_key);
+  const auto [group_index, is_new_key] =
+      collection.group_indexes.try_emplace({placement_key, policy.content, policy.payload_retention});
   if (is_new_key || collection.groups[group_index->second].size + size > kMaxGroupSize) {
     group_index->second = collection.groups.size();
     collection.groups.push_back({.result = PendingGroup(context_.loop)});
-    collection.inputs.push_back({.placement_key = placement_key});
+    collection.inputs.push_back({.placement_key = placement_key, .policy = policy});
   }
   if (is_packed(fragment) || has_rtp_track(fragment)) {
     // A late fragment counts too, so that the next slice waits for its sender.

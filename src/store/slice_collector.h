@@ -53,12 +53,14 @@ class SliceCollector {
   };
   struct Collection {
     std::vector<Group> groups;
-    std::vector<FragmentGroup> inputs;                    // One per group.
-    absl::flat_hash_map<uint64_t, size_t> group_indexes;  // The latest group of each placement key.
+    std::vector<FragmentGroup> inputs;  // One per group.
+    // The latest group of each placement key and StoragePolicy.
+    absl::flat_hash_map<std::tuple<uint64_t, int, Duration>, size_t> group_indexes;
     absl::flat_hash_map<uint64_t, size_t> media_fragment_counts;
   };
 
-  PendingFragment add_fragment(int64_t slice, uint64_t placement_key, ReceivedFragment received);
+  PendingFragment add_fragment(int64_t slice, uint64_t placement_key, const StoragePolicy& policy,
+                               ReceivedFragment received);
   bool is_missing_fragments(const Collection& collection) const;
   Task<> store_collection(int64_t slice);
 

@@ -34,7 +34,8 @@ SegmentWriter::PendingLocation TierWriter::add_blocks(std::vector<TierBlock> blo
     }
     return writers_.at(limit).add_block(std::move(block.bytes));
   };
-  if (blocks.size() == 1) return add_block(blocks[0]);
+  if (blocks.size() == 1 && blocks[0].tier.content == pb::BlockLocation::COMPLETE)
+    return add_block(blocks[0]);
   std::vector<PendingTier> tiers;
   tiers.reserve(blocks.size());
   for (TierBlock& block : blocks)

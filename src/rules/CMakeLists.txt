@@ -1,0 +1,1 @@
+callcap_add_module(rules DEPENDS callcap_cluster callcap_dump callcap_index TEST_DEPENDS callcap_simulator)

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "proto/signaling.pb.h"
+#include "signaling/sip_event.h"
+#include "signaling/tracker_state.h"
+
+// The selectors of a call, and their propagation between its legs and nodes. Without a rule there are none.
+namespace callcap::signaling {
+
+// `leg` has its numbers and its parent from `event`.
+void select_by_message(TrackerState& state, Leg& leg, const SipEvent& event);
+// Gives two linked legs the selectors of both.
+void share_selection(TrackerState& state, Leg& child, Leg& parent);
+
+void write_selection(const Leg& leg, pb::SignalingItem& item);
+// Returns true if `item` has all that this node knows.
+bool apply_peer_selection(TrackerState& state, Leg& leg, NodeId sender, const pb::SignalingItem& item);
+
+// See Tracker::get_recording_evidence.
+std::shared_ptr<const RecordingEvidence> make_recording_evidence(
+    const TrackerState& state, const LegId& id,
+    const std::function<Timestamp(const std::string&)>& get_watermark);
+
+}  // namespace callcap::signaling
