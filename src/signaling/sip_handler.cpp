@@ -21,6 +21,7 @@
 #include "signaling/missing_copies.h"
 #include "signaling/previous_calls.h"
 #include "signaling/recording_selection.h"
+#include "signaling/search_headers.h"
 #include "signaling/sip_address_moves.h"
 
 namespace callcap::signaling {
@@ -399,6 +400,7 @@ void apply_message(TrackerState& state, const DialogMatch& match, const SipMessa
   if (!callee_tag.empty())
     state.legs.get_alias_index().add_key(leg, state.make_id(message.call_id, callee_tag).tag_hash);
   if (!event.description.media.empty()) leg.last_sdp_time = state.now;
+  record_search_headers(state, leg, message);
   if (message.is_initial_invite()) {
     add_other_numbers(leg, message);
     link_by_invite(state, leg, event);
