@@ -21,8 +21,10 @@ def count_audio_packets(cluster, call_id, *options):
     """Counts the RTP packets with a payload of G.711."""
     path = cluster.directory / "call.pcapng"
     cluster.run_client("fetch", call_id, "--wait", "-o", path, *options)
-    return sum(len(frame) > 200 and frame[-172] == 0x80 and frame[-171] & 0x77 == 0
-               for _, _, frame in read_pcapng(path))
+    return sum(
+        len(frame) > 200 and frame[-172] == 0x80 and frame[-171] & 0x77 == 0
+        for _, _, frame in read_pcapng(path)
+    )
 
 
 def test_no_node_stores_what_a_rule_excludes():
@@ -40,8 +42,13 @@ def test_no_node_stores_what_a_rule_excludes():
             with play_traffic(cluster, SCENARIO) as playback:
                 playback.wait_for_end()
         cluster.start_node("index3")
-        wait_until(lambda: all(cluster.get_metrics(name)["sniffer_publish_lag_seconds"] < 15 for name in ISOLATED_NODES),
-                   "the isolated nodes have published their logs", 90)
+        wait_until(
+            lambda: all(
+                cluster.get_metrics(name)["sniffer_publish_lag_seconds"] < 15 for name in ISOLATED_NODES
+            ),
+            "the isolated nodes have published their logs",
+            90,
+        )
 
         complete_count = 0
         for call in calls:
@@ -59,9 +66,10 @@ def test_no_node_stores_what_a_rule_excludes():
 
 
 def test_segments_are_too_small_to_hold_the_excluded_audio():
-    """Segments are encrypted, so only their size can show that. Speech compresses to over half of its size."""
+    """Segments are encrypted, so only their size can show that. Speech keeps over half of its size."""
     scenario = {**SCENARIO, "duration_seconds": 10}
     with start_cluster(add_dedicated_nodes(get_topology(scenario))) as cluster:
+
         def get_segment_size():
             return sum(path.stat().st_size for path in cluster.directory.rglob("*.chunk"))
 

@@ -18,8 +18,16 @@ RTP_HEADER_END = 54
 SECTION = "m=audio {} RTP/AVP 0 101\r\na=rtpmap:101 telephone-event/8000"
 DURATION = 12
 PAUSE_START, PAUSE_END = 3, 9
-COMMANDS = ["--pause-header", "X-Record=off", "--resume-header", "X-Record: on", "--pause-dtmf", "*7",
-            "--resume-dtmf", "*8"]
+COMMANDS = [
+    "--pause-header",
+    "X-Record=off",
+    "--resume-header",
+    "X-Record: on",
+    "--pause-dtmf",
+    "*7",
+    "--resume-dtmf",
+    "*8",
+]
 RULES = {
     "number": ["--number", "+1 (202) 555-0102", "--record", "headers"],
     "peer": ["--peer", "198.18.0.64/28", "--record", "signaling"],
@@ -49,7 +57,9 @@ def send_audio_with_digits(party, digits):
             party.sequence_number += 1
             timestamp = party.timestamp_offset + round(event_time * 8000)
             header = struct.pack("!BBHII", 0x80, 101, party.sequence_number, timestamp, party.ssrc)
-            party.send_datagram(event_time + index * 0.02, header + bytes(["0123456789*#".index(digit), flags, 0, 160]))
+            party.send_datagram(
+                event_time + index * 0.02, header + bytes(["0123456789*#".index(digit), flags, 0, 160])
+            )
         start = event_time + 0.06
     party.send_rtp(start, DURATION)
 
@@ -57,16 +67,32 @@ def send_audio_with_digits(party, digits):
 def make_calls():
     payment = {"invite_headers": "X-Service: payment\r\n"}
     options = {
-        "number": {}, "national": {}, "peer": {"caller_host": "198.18.0.70"}, "unselected": {},
+        "number": {},
+        "national": {},
+        "peer": {"caller_host": "198.18.0.70"},
+        "unselected": {},
         "header": {"invite_headers": "X-Customer: other, acme;branch=2\r\n"},
-        "pause_header": payment, "pause_rtp": payment, "pause_info": payment, "never_paused": payment,
-        "not_pausable": {}, "retention": {"invite_headers": "X-Service: brief\r\n"},
+        "pause_header": payment,
+        "pause_rtp": payment,
+        "pause_info": payment,
+        "never_paused": payment,
+        "not_pausable": {},
+        "retention": {"invite_headers": "X-Service: brief\r\n"},
         "removed": {"invite_headers": "X-Service: removed\r\n"},
     }
     calls = {}
-    commands = {PAUSE_START - 0.2: "*", PAUSE_START: "7", 4: "4", 6: "1", PAUSE_END - 0.2: "*", PAUSE_END: "8"}
+    commands = {
+        PAUSE_START - 0.2: "*",
+        PAUSE_START: "7",
+        4: "4",
+        6: "1",
+        PAUSE_END - 0.2: "*",
+        PAUSE_END: "8",
+    }
     for index, (call_id, settings) in enumerate(options.items()):
-        call = calls[call_id] = SyntheticCall(DURATION, SECTION, call_id=call_id, port=20000 + 2 * index, **settings)
+        call = calls[call_id] = SyntheticCall(
+            DURATION, SECTION, call_id=call_id, port=20000 + 2 * index, **settings
+        )
         call.caller.ssrc += 2 * index
         call.callee.ssrc += 2 * index
         digits = {"pause_rtp": commands, "not_pausable": commands}.get(call_id, {5: "4"})
@@ -79,7 +105,9 @@ def make_calls():
     for event_time, digit in commands.items():
         send_info(calls["pause_info"], event_time, digit=digit)
     for call_id, number in ("number", b"+12025550102"), ("national", b"202-555-0102"):
-        calls[call_id].packets = [(t, packet.replace(b"+12025550101", number)) for t, packet in calls[call_id].packets]
+        calls[call_id].packets = [
+            (t, packet.replace(b"+12025550101", number)) for t, packet in calls[call_id].packets
+        ]
     return calls
 
 
@@ -91,7 +119,9 @@ def cluster():
     gateway = {"name": "gw1", "interfaces": [{"name": "core", "addresses": ["198.18.0.2"]}]}
     with start_cluster(add_service_nodes({"nodes": [gateway]})) as cluster:
         cluster.rule_ids = {
-            name: cluster.run_client("rule", "add", *options).stdout.strip() for name, options in RULES.items()}
+            name: cluster.run_client("rule", "add", *options).stdout.strip()
+            for name, options in RULES.items()
+        }
         cluster.run_client("rule", "remove", cluster.rule_ids["removed"])
         time.sleep(5)
         frames = [frame for call in CALLS.values() for frame in call.list_frames()]
@@ -119,7 +149,9 @@ def list_sent_frames(call_id):
 
 def mask_digit(frame):
     body = frame.partition(b"\r\n\r\n")[2]
-    return frame.replace(body, b"X" * len(body)) if body.startswith(b"Signal=") and not is_rtp(frame) else frame
+    return (
+        frame.replace(body, b"X" * len(body)) if body.startswith(b"Signal=") and not is_rtp(frame) else frame
+    )
 
 
 def assert_only_gaps_of_rule(cluster, manifest, rule_name):
@@ -130,15 +162,21 @@ def assert_only_gaps_of_rule(cluster, manifest, rule_name):
 
 def test_invalid_rules_are_refused(cluster):
     for options, message in [
-        ([], "exactly one"), (["--number", "+4420*"], "prefix"), (["--peer", "x"], "x"),
-        (["--header", "X-A"], "NAME=VALUE"), (["--header", "Via=a"], "Via"),
+        ([], "exactly one"),
+        (["--number", "+4420*"], "prefix"),
+        (["--peer", "x"], "x"),
+        (["--header", "X-A"], "NAME=VALUE"),
+        (["--header", "Via=a"], "Via"),
         (["--number", "5550100", "--record", "none"], "expected signaling"),
         (["--number", "5550100", "--pause-dtmf", "*1"], "resume"),
         (["--number", "5550100", "--pause-dtmf", "*1", "--resume-dtmf", "41"], "card number"),
         (["--number", "5550100", "--payload-retention", "31d"], "payload_retention"),
     ]:
         assert message in cluster.run_client("rule", "add", *options, exit_codes=[2]).stderr
-    assert "no rule" in cluster.run_client("rule", "remove", cluster.rule_ids["removed"], exit_codes=[1, 4]).stderr
+    assert (
+        "no rule"
+        in cluster.run_client("rule", "remove", cluster.rule_ids["removed"], exit_codes=[1, 4]).stderr
+    )
     token = cluster.run_client("token", "create", "listener", "--scope", "media").stdout.strip()
     assert cluster.get_resource("index1", "/v1/rules", token).status == 403
 
@@ -150,7 +188,9 @@ def test_rules_are_listed_and_audited(cluster):
     entries = json.loads(cluster.run_client("audit", "--json").stdout)["entries"]
     subjects = {(entry["action"], entry["subject"]) for entry in entries}
     assert ("add_rule", f"id={cluster.rule_ids['number']} number=+12025550102 record=headers") in subjects
-    assert any(action == "remove_rule" and cluster.rule_ids["removed"] in subject for action, subject in subjects)
+    assert any(
+        action == "remove_rule" and cluster.rule_ids["removed"] in subject for action, subject in subjects
+    )
 
 
 def test_page_adds_and_removes_a_rule(cluster, browser):
@@ -174,11 +214,14 @@ def test_call_that_no_rule_limits_is_complete(cluster, call_id):
     assert frames == list_sent_frames(call_id) and manifest["gaps"] == []
 
 
-@pytest.mark.parametrize("call_id, rule_name", [("number", "number"), ("national", "number"), ("header", "header")])
+@pytest.mark.parametrize(
+    "call_id, rule_name", [("number", "number"), ("national", "number"), ("header", "header")]
+)
 def test_headers_and_findings_remain_without_payloads_and_digits(cluster, call_id, rule_name):
     frames, manifest = fetch_call(cluster, call_id)
     assert frames == sorted(
-        frame[:RTP_HEADER_END] if is_rtp(frame) else mask_digit(frame) for frame in list_sent_frames(call_id))
+        frame[:RTP_HEADER_END] if is_rtp(frame) else mask_digit(frame) for frame in list_sent_frames(call_id)
+    )
     assert_only_gaps_of_rule(cluster, manifest, rule_name)
     assert "packet_loss" in [finding["kind"] for finding in manifest["findings"]]
     assert b"not recorded" in cluster.get_resource("index1", f"/v1/calls/{call_id}/wav").body
@@ -199,7 +242,8 @@ def test_pause_leaves_out_only_its_own_time(cluster, call_id):
     frames, manifest = fetch_call(cluster, call_id)
     assert_only_gaps_of_rule(cluster, manifest, "pause")
     assert len(manifest["gaps"]) == 1 and set(frames) <= {
-        variant for frame in list_sent_frames(call_id) for variant in (frame, mask_digit(frame))}
+        variant for frame in list_sent_frames(call_id) for variant in (frame, mask_digit(frame))
+    }
     for packet_time, packet in CALLS[call_id].packets:
         frame = b"\2" * 12 + b"\x08\0" + packet
         if PAUSE_START + 0.01 < packet_time < PAUSE_END - 0.01:
@@ -210,7 +254,9 @@ def test_pause_leaves_out_only_its_own_time(cluster, call_id):
 
 def test_payloads_of_one_rule_expire_early(cluster):
     def has_expired():
-        return not any(is_rtp(frame) and frame[RTP_HEADER_END:] for frame in fetch_call(cluster, "retention")[0])
+        return not any(
+            is_rtp(frame) and frame[RTP_HEADER_END:] for frame in fetch_call(cluster, "retention")[0]
+        )
 
     wait_until(has_expired, "the payloads have expired", 60)
     assert [gap["reason"] for gap in fetch_call(cluster, "retention")[1]["gaps"]] == ["payload_expired"]
