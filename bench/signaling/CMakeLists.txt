@@ -3,3 +3,8 @@ target_include_directories(tracker_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests
 if(NOT CALLCAP_SANITIZERS)
   target_link_libraries(tracker_benchmark PRIVATE jemalloc)
 endif()
+
+callcap_add_benchmark(proxy_benchmark SOURCES proxy_benchmark.cpp DEPENDS callcap_sniffer callcap_traffic)
+if(NOT CALLCAP_SANITIZERS)
+  target_link_libraries(proxy_benchmark PRIVATE jemalloc)
+endif()

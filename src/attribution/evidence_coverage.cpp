@@ -26,6 +26,7 @@ void EvidenceCoverage::add_update(const pb::PeerUpdate& update) {
     source.role = update.is_periodic() ? pb::PeerUpdate::PROXY : update.role();
   add_hole(source, {source.watermark, update.previous_watermark()});
   for (const pb::TimeRange& loss : update.signaling_losses()) add_hole(source, from_proto(loss));
+  for (const pb::TimeRange& omission : update.omissions()) peer_omissions_.add_range(from_proto(omission));
   // The next tick accounts for idle sources, of which all can answer at once.
   const bool can_change_earliest = source.is_periodic != update.is_periodic() ||
                                    (source.is_periodic && source.watermark == earliest_watermark_);
@@ -140,7 +141,7 @@ bool EvidenceCoverage::covers_source(const std::string& node, const TimeRange& r
 }
 
 bool EvidenceCoverage::covers_local_signaling(const TimeRange& range) const {
-  return common_hep_coverage_.covers_range(range) && !local_signaling_losses_.overlaps(range);
+  return common_hep_coverage_.covers_range(range) && !local_signaling_losses_.overlaps(range) && !local_omissions_.overlaps(range);
 }
 
 bool EvidenceCoverage::covers_all_sources(const TimeRange& range) const {
@@ -156,7 +157,7 @@ bool EvidenceCoverage::has_all_bindings(const TimeRange& range) const {
 
 bool EvidenceCoverage::has_proxy_bindings(const TimeRange& range) const {
   const bool needs_unused_nodes = scope_.get_relevant_nodes(range.start) == FailureScope::Nodes::kUnused;
-  if (!covers_local_signaling(range) || has_silent_source(range.end) ||
+  if (!covers_local_signaling(range) || peer_omissions_.overlaps(range) || has_silent_source(range.end) ||
       earliest_idle_watermark_ < range.end || (needs_unused_nodes && earliest_unused_watermark_ < range.end))
     return false;
   return range.start >= last_hole_end_ || std::ranges::none_of(sources_, [&](const auto& entry) {

@@ -30,6 +30,9 @@ class EvidenceCoverage {
     local_signaling_losses_.add_range(range);
     add_local_media_loss(range);
   }
+  // This node skipped the SDP of shed calls in `range`. That hides new calls, but not the end of a known one.
+  void add_local_omission(const TimeRange& range) { local_omissions_.add_range(range); }
+  const LossHistory& get_local_omissions() const { return local_omissions_; }
   // An address left this node in `range`, so the ends of its bindings can go to another node.
   void add_address_release(const TimeRange& range) { local_signaling_losses_.add_range(range); }
   // This node may have missed the media of known calls in `range`.
@@ -94,7 +97,7 @@ class EvidenceCoverage {
   void serialize(auto& archive) {
     archive(sources_, local_signaling_losses_, local_media_losses_, media_silences_, backlog_, scope_,
             earliest_unused_watermark_, earliest_watermark_, earliest_idle_watermark_, last_hole_end_,
-            local_hep_coverage_, common_hep_coverage_, hidden_hep_delays_);
+            local_hep_coverage_, common_hep_coverage_, hidden_hep_delays_, local_omissions_, peer_omissions_);
   }
 
  private:
@@ -125,6 +128,8 @@ class EvidenceCoverage {
 
   std::map<std::string, Source> sources_;
   LossHistory local_signaling_losses_;
+  LossHistory local_omissions_;
+  LossHistory peer_omissions_;
   LossHistory local_media_losses_;
   LossHistory media_silences_;
   TimeRange backlog_;

@@ -19,8 +19,9 @@ struct Admission {
   double level = 0;
   uint64_t call_limit = 0;
   std::string reason;
+  bool refuses_early = false;
 
-  void serialize(auto& archive) { archive(level, call_limit, reason); }
+  void serialize(auto& archive) { archive(level, call_limit, reason, refuses_early); }
 };
 
 void serialize_options(auto& archive, EngineOptions& options) {
@@ -40,13 +41,6 @@ bool is_valid_time(Timestamp time) { return time >= 0 && time < kMaxTimestamp / 
 class Engine::Implementation : public EngineCore {
  public:
   using EngineCore::EngineCore;
-
-  void log_control(ControlType type, const auto&... fields) {
-    Bytes body;
-    ArchiveWriter archive(body);
-    archive(fields...);
-    get_log().append_control(type, body);
-  }
 
   uint16_t add_interface(const CaptureInterface& interface) {
     const std::vector<CaptureInterface>& interfaces = get_options().interfaces;
@@ -150,7 +144,13 @@ class Engine::Implementation : public EngineCore {
       case ControlType::kAdmission: {
         Admission value;
         if (!read_fields(value)) return false;
-        get_tracker().set_admission(value.level, value.call_limit, value.reason);
+        get_tracker().set_admission(value.level, value.call_limit, value.reason, value.refuses_early);
+        return true;
+      }
+      case ControlType::kSkippedMessage: {
+        SkippedMessage message;
+        if (!read_fields(message) || get_slice(message.time) != get_slice(get_time())) return false;
+        add_skipped_message(message);
         return true;
       }
       case ControlType::kInterface: {
@@ -238,9 +238,9 @@ void Engine::add_decryption_failure(const DecryptionFailure& failure) {
   implementation_->get_tracker().add_decryption_failure(failure);
 }
 
-void Engine::set_admission(double level, uint64_t call_limit, std::string_view reason) {
-  implementation_->log_control(ControlType::kAdmission, Admission{level, call_limit, std::string(reason)});
-  implementation_->get_tracker().set_admission(level, call_limit, reason);
+void Engine::set_admission(double level, uint64_t call_limit, std::string_view reason, bool refuses_early) {
+  implementation_->log_control(ControlType::kAdmission, Admission{level, call_limit, std::string(reason), refuses_early});
+  implementation_->get_tracker().set_admission(level, call_limit, reason, refuses_early);
 }
 
 void Engine::report_isolation() {

@@ -167,6 +167,7 @@ void EngineCore::decode_observation(const Observation& observation, bool enforce
     log_packet(observation);
   if (result != DecodeResult::kDecoded) return add_outcome(PacketOutcome::kUnrelated);
   if (packet.is_found_by_heuristic) last_heuristic_time_ = state_.now;
+  if (enforces_limits && skip_signaling(observation, packet)) return add_outcome(PacketOutcome::kParsed);
   const std::optional<MediaFrame> frame = route_packet(observation, packet);
   if (!frame) return;
   if (enforces_limits && !admit_media(frame->key)) return add_outcome(PacketOutcome::kDiscarded);
@@ -219,6 +220,25 @@ bool EngineCore::add_signaling(const Observation& observation, const DecodedPack
   log_packet(observation);
   drain_tracker();
   return true;
+}
+
+bool EngineCore::skip_signaling(const Observation& observation, const DecodedPacket& packet) {
+  if (!may_be_signaling(packet)) return false;
+  Observation timed = observation;
+  timed.time = state_.now;
+  const std::optional<SkippedMessage> message = tracker_->examine_datagram(timed, packet);
+  if (message && message->has_effect()) {
+    log_control(log_format::ControlType::kSkippedMessage, *message);
+    add_skipped_message(*message);
+  }
+  state_.statistics.skipped_packet_count += message.has_value();
+  return message.has_value();
+}
+
+void EngineCore::add_skipped_message(const SkippedMessage& message) {
+  advance_time(message.time);
+  tracker_->add_skipped_message(message);
+  drain_tracker();
 }
 
 void EngineCore::log_packet(const Observation& observation) {
@@ -277,7 +297,10 @@ void EngineCore::drain_tracker() {
     attributor_.link_ended_bindings(identity);
   });
   drain_items(output.bindings, [&](Binding& binding) {
-    if (binding.local.port != 0) watermarks_.add_local_binding();
+    if (binding.local.port != 0) {
+      watermarks_.add_local_binding();
+      ++state_.statistics.local_binding_count;
+    }
     tcp_media_.store_binding(binding);
     attributor_.add_binding(make_media_binding(std::move(binding)));
   });
@@ -288,6 +311,7 @@ void EngineCore::drain_tracker() {
   });
   drain_items(output.records,
               [&](pb::Record& record) { state_.output.records.push_back(std::move(record)); });
+  drain_items(output.omissions, [&](const TimeRange& range) { watermarks_.add_omission(range); });
   drain_items(output.losses, [&](pb::Loss& loss) {
     if (loss.address_owner().empty()) state_.coverage.add_local_signaling_loss(from_proto(loss.range()));
     state_.output.losses.push_back(std::move(loss));

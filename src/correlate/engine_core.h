@@ -8,6 +8,7 @@
 #include "correlate/stream_owner_table.h"
 #include "correlate/tcp_media_table.h"
 #include "correlate/watermark_sender.h"
+#include "fragment/archive.h"
 #include "signaling/tracker.h"
 #include "slicing/slice_cutter.h"
 
@@ -26,6 +27,7 @@ class EngineCore {
   void add_observations(std::span<const Observation> observations, bool enforces_limits);
   void add_peer_update(const pb::PeerUpdate& update);
   void add_capture_loss(const CaptureLoss& loss);
+  void add_skipped_message(const SkippedMessage& message);
   void advance_time(Timestamp time);
   void finish_input();
   // Makes the later log entries independent of the earlier ones.
@@ -49,6 +51,12 @@ class EngineCore {
   EngineOptions& get_options() { return state_.options; }
   const Topology& get_registered_topology() const { return addresses_.get_registered_topology(); }
   LogEncoder& get_log() { return log_; }
+  void log_control(log_format::ControlType type, const auto&... fields) {
+    control_body_.clear();
+    ArchiveWriter archive(control_body_);
+    archive(fields...);
+    log_.append_control(type, control_body_);
+  }
   void report_isolation() {
     state_.last_isolation_time = state_.now;
     tracker_->report_isolation();
@@ -67,6 +75,8 @@ class EngineCore {
   // Random UDP can resemble a tunnel, but does not repeat its ports and its channel number or key identifier.
   bool confirm_udp_tunnel(const DecodedPacket& packet);
   bool add_signaling(const Observation& observation, const DecodedPacket& packet);
+  // Returns false unless `packet` is a message of a call that is refused early.
+  bool skip_signaling(const Observation& observation, const DecodedPacket& packet);
   bool admit_media(const StreamKey& key);
   size_t get_buffered_byte_count() const { return log_.get_byte_count() + cutter_.get_byte_count(); }
   // Below 100 percent, the memory that the calls in progress will need counts as used.
@@ -91,6 +101,7 @@ class EngineCore {
   std::unique_ptr<Tracker> tracker_;
   BufferPool pool_;
   LogEncoder log_{pool_};
+  Bytes control_body_;
   MediaRecorder recorder_{state_, log_};
   FilterManager filters_{state_};
   StreamReporter reporter_{state_};

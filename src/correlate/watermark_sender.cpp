@@ -19,6 +19,11 @@ void WatermarkSender::add_local_binding() {
   if (role_ == pb::PeerUpdate::UNDETERMINED) role_ = pb::PeerUpdate::MEDIA;
 }
 
+void WatermarkSender::add_omission(const TimeRange& range) {
+  state_.coverage.add_local_omission(range);
+  role_ = pb::PeerUpdate::PROXY;
+}
+
 void WatermarkSender::add_peer_update(const pb::PeerUpdate& update) {
   if (update.previous_watermark() == 0 && is_site_peer(update.sender()))
     state_.peer_updates.try_emplace(update.sender());
@@ -73,6 +78,10 @@ void WatermarkSender::flush_updates() {
       if (loss.start == 0 || loss.end + kLossRepetitionTime > update.previous_watermark()) {
         *update.add_signaling_losses() = to_proto(loss);
       }
+    }
+    for (const TimeRange& omission : state_.coverage.get_local_omissions().get_ranges()) {
+      if (omission.end + kLossRepetitionTime > update.previous_watermark())
+        *update.add_omissions() = to_proto(omission);
     }
     state_.output.peer_updates.push_back({node, std::move(update)});
   }

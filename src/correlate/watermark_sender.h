@@ -16,6 +16,8 @@ class WatermarkSender {
   void add_destination(const std::string& node);
   // Call it when this node gets a binding with a local port.
   void add_local_binding();
+  // See TrackerOutput::omissions.
+  void add_omission(const TimeRange& range);
   // Answers the first update of another node's engine, which does not know this node's role.
   void add_peer_update(const pb::PeerUpdate& update);
   // Call it every second.

@@ -17,6 +17,8 @@ bool is_name(std::string_view value, std::string_view name) {
 
 class NgMessageBuilder {
  public:
+  explicit NgMessageBuilder(bool parses_sdp) : parses_sdp_(parses_sdp) {}
+
   // `value` is the string under the top-level `key`, or a string nested in it.
   void add_value(std::string_view key, std::string_view value) {
     if (is_name(key, "command")) {
@@ -32,7 +34,7 @@ class NgMessageBuilder {
     } else if (is_name(key, "via-branch")) {
       message_.via_branch = value;
     } else if (is_name(key, "sdp")) {
-      message_.media = parse_sdp(value).media;
+      if (parses_sdp_) message_.media = parse_sdp(value).media;
       is_fragment_ =
           !trim_space(value).starts_with("v=") && value.find("candidate") != std::string_view::npos;
     } else if (is_name(key, "received-from")) {
@@ -76,6 +78,7 @@ class NgMessageBuilder {
     }
   }
 
+  const bool parses_sdp_;
   RelayMessage message_;
   bool has_result_ = false;
   bool is_fragment_ = false;
@@ -126,6 +129,13 @@ void read_json(std::string_view body, NgMessageBuilder& builder) {
       if (element.is_string()) builder.add_value(key, element.get_ref<const std::string&>());
     }
   }
+}
+
+std::optional<RelayMessage> read_message(std::string_view body, bool parses_sdp) {
+  NgMessageBuilder builder(parses_sdp);
+  if (body.starts_with('d')) read_bencode(body.substr(1), builder);
+  if (body.starts_with('{')) read_json(body, builder);
+  return builder.take_message();
 }
 
 // Returns as much of a cut-off value as `input` holds.
@@ -203,10 +213,11 @@ std::optional<ControlDatagram> split_control_cookie(std::string_view datagram) {
 }
 
 std::optional<RelayMessage> parse_ng_message(std::string_view body) {
-  NgMessageBuilder builder;
-  if (body.starts_with('d')) read_bencode(body.substr(1), builder);
-  if (body.starts_with('{')) read_json(body, builder);
-  return builder.take_message();
+  return read_message(body, /*parses_sdp=*/true);
+}
+
+std::optional<RelayMessage> parse_ng_message_without_media(std::string_view body) {
+  return read_message(body, /*parses_sdp=*/false);
 }
 
 }  // namespace callcap

@@ -55,6 +55,7 @@ std::vector<RelayPorts> parse_ng_statistics(std::string_view body);
 
 // Each takes ControlDatagram::body, and returns nothing if it is in another format.
 std::optional<RelayMessage> parse_ng_message(std::string_view body);
+std::optional<RelayMessage> parse_ng_message_without_media(std::string_view body);
 std::optional<RelayMessage> parse_rtpproxy_command(std::string_view body);
 // The address in the result is unspecified if the reply has only a port.
 std::optional<RelayMessage> parse_rtpproxy_reply(std::string_view body);

@@ -25,15 +25,18 @@ std::optional<std::string> CallAdmission::decide_refusal(const Leg& leg, const T
     if (leg.is_start_missed) return leg_table.get_name();
   }
   if (active_leg_counts_.contains(leg.ancestry.root)) return std::nullopt;
-  const bool fits = get_priority(leg.ancestry.root) < level_ && active_leg_counts_.size() < call_limit_;
   // A full table would give every call of the node a gap, so a leg whose start was missed is shed too.
-  const bool exceeds_table = leg_table.get_utilization() > (leg.is_refusable ? 1 : kMaxLegTableUtilization);
-  if (!exceeds_table && (fits || !leg.is_refusable)) {
-    ++admitted_call_count_;
-    return std::nullopt;
-  }
-  ++shed_call_count_;
-  return exceeds_table ? leg_table.get_name() : reason_;
+  const bool may_refuse = leg.is_refusable || leg_table.get_utilization() > kMaxLegTableUtilization;
+  std::optional<std::string> reason = may_refuse ? find_refusal(leg.ancestry.root, leg_table) : std::nullopt;
+  ++(reason ? shed_call_count_ : admitted_call_count_);
+  return reason;
+}
+
+std::optional<std::string> CallAdmission::find_refusal(const LegId& root, const TableUse& leg_table) const {
+  if (active_leg_counts_.contains(root)) return std::nullopt;
+  if (leg_table.get_utilization() > 1) return leg_table.get_name();
+  if (get_priority(root) < level_ && active_leg_counts_.size() < call_limit_) return std::nullopt;
+  return reason_;
 }
 
 void CallAdmission::set_leg_counted(Leg& leg, bool is_counted) {

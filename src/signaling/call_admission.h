@@ -17,6 +17,9 @@ class CallAdmission {
   void set_limits(double level, uint64_t call_limit, std::string_view reason);
   // Returns the reason for which `leg` is refused, or nothing if it is admitted. Call it once per leg.
   std::optional<std::string> decide_refusal(const Leg& leg, const TableUse& leg_table);
+  // Returns the same for a new call with the root leg `root`, and counts nothing.
+  std::optional<std::string> find_refusal(const LegId& root, const TableUse& leg_table) const;
+  void count_shed_call() { ++shed_call_count_; }
 
   // Adds `leg` to the active legs of its root, or removes it.
   void set_leg_counted(Leg& leg, bool is_counted);

@@ -1,6 +1,7 @@
 #include "signaling/call_identity.h"
 
 #include "records/conversions.h"
+#include "signaling/early_refusal.h"
 #include "signaling/previous_calls.h"
 
 namespace callcap::signaling {
@@ -328,6 +329,8 @@ void decide_admission(TrackerState& state, Leg& leg) {
   if (root && root->admission == Admission::kShed)
     return shed_leg(state, leg, root->refusing_node, root->refusal_reason, kNoNode);
   if (exceeds_previous_call_limit(state, leg)) return shed_reused_leg(state, leg);
+  if (may_continue_refused_call(state, leg))
+    return shed_leg(state, leg, kThisNode, state.refused.last_reason, kNoNode);
   if (const std::optional<std::string> reason =
           state.admission.decide_refusal(leg, state.get_leg_table_use()))
     return shed_leg(state, leg, kThisNode, *reason, kNoNode);

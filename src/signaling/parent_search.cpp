@@ -1,5 +1,6 @@
 #include "signaling/parent_search.h"
 
+#include "signaling/early_refusal.h"
 #include "signaling/sip_address_moves.h"
 
 namespace callcap::signaling {
@@ -110,6 +111,7 @@ Basis find_basis(const TrackerState& state, const LinkKey& key, const Leg& paren
 // True if `key` can have come from another call than `parent` that this node has not seen yet.
 bool may_be_other_call(const TrackerState& state, const Leg& child, const Leg& parent, const LinkKey& key) {
   if (key.is_time_uncertain || awaits_late_copies(state, child, parent, key)) return true;
+  if (has_refused_rival(state, child, parent, key)) return true;
   if (names_call_id(key.rule)) return may_hide_redial(state, child, parent);
   return key.rule == kRelaySession && may_hide_reallocation(state, child, parent);
 }

@@ -14,6 +14,7 @@
 #include "signaling/control_session.h"
 #include "signaling/decryption_gaps.h"
 #include "signaling/dialog_tags.h"
+#include "signaling/early_refusal.h"
 #include "signaling/inherited_dialogs.h"
 #include "signaling/late_reuse.h"
 #include "signaling/leg_lifetime.h"
@@ -76,6 +77,7 @@ class Tracker::Implementation : public SignalingSink {
     if (item.has_copied_leg()) return remote_invites_.add_peer_item(item);
     if (!item.channel_keys().empty()) return channels_.add_remote_channels(state_.get_node_id(sender), item);
     if (!item.relayed_addresses().empty()) return turn_.add_peer_item(state_.get_node_id(sender), item);
+    if (consume_refused_item(state_, sender, item)) return;
     evict_shed_legs(state_);
     if (item.has_returned_invite() || item.has_replacing_leg())
       return add_remote_invite(state_.get_node_id(sender), item);
@@ -120,6 +122,7 @@ class Tracker::Implementation : public SignalingSink {
 
   void advance_time(Timestamp time) {
     run_leg_timers(state_, time);
+    state_.refused.expire_keys(time);
     sip_moves_.apply_due_moves(time);
     relays_.report_missing_replies(time - kSecond);
     input_.advance_time(time);
@@ -220,6 +223,7 @@ class Tracker::Implementation : public SignalingSink {
 
   std::vector<MessageOwner> find_report_owners(std::string_view call_id) override {
     const uint64_t call_id_hash = hash_call_id(call_id, state_.options.hash_key);
+    if (is_refused_call_id(state_, call_id_hash)) return {};
     const std::vector<Leg*> legs = state_.find_alias_legs(call_id_hash);
     // A leg that only an earlier lookup brought here says nothing about later calls with its Call-ID.
     const auto is_local = [](const Leg* leg) {
@@ -235,6 +239,11 @@ class Tracker::Implementation : public SignalingSink {
   void handle_shared_packet(const MessageOwner& owner, Timestamp time) override {
     publish_gap(state_, *state_.legs.find_leg(owner.leg), {time, state_.now + 1}, "ambiguous",
                 "a HEP packet also holds a message or the Call-ID of another call");
+  }
+
+  bool skip_message(const std::optional<SkippedMessage>& message) {
+    if (message) apply_skipped_message(state_, *message);
+    return message.has_value();
   }
 
   MessageResult handle_event(const SignalingEvent& event) override {
@@ -257,6 +266,7 @@ class Tracker::Implementation : public SignalingSink {
         state_.unreadable.add_hep_copy(kThisNode, state_.now);
         if (sip->is_request()) report_hep_copy(state_, hop, sip->is_initial_invite());
       }
+      if (skip_message(examine_sip_message(state_, *sip, message))) return {size};
       const bool is_complete = message.is_complete || size < text.size();
       const auto& normalized = normalize_dialog_tags(state_, *sip);
       if (Leg* leg = event.is_duplicate() && event.send_time.is_late() ? state_.find_message_leg(normalized)
@@ -281,6 +291,7 @@ class Tracker::Implementation : public SignalingSink {
       if (owner.kind != MessageOwner::Kind::kCall) report_missing_tags(*sip);
       return {size, owner};
     }
+    if (skip_message(examine_control_message(state_, *control, message))) return {text.size()};
     if (const std::optional<MessageOwner> owner = relays_.handle_datagram(*control, hop))
       return {text.size(), *owner};
     const std::optional<MgcpMessage> mgcp = parse_mgcp_message(text);
@@ -381,6 +392,19 @@ bool Tracker::add_packet(const Observation& observation, const DecodedPacket& pa
   return implementation_->add_packet(observation, packet, link_type, tie_rank);
 }
 
+std::optional<SkippedMessage> Tracker::examine_datagram(const Observation& observation,
+                                                        const DecodedPacket& packet) {
+  TrackerState& state = implementation_->get_state();
+  if (!state.refused.is_enabled || !packet.is_udp() || packet.missing_size != 0) return std::nullopt;
+  return signaling::examine_datagram(state, {observation.time, packet.source, packet.destination, observation.direction, as_text(packet.payload)});
+}
+
+void Tracker::add_skipped_message(const SkippedMessage& message) {
+  TrackerState& state = implementation_->get_state();
+  recount_legs_after_loss(state, std::exchange(state.now, std::max(state.now, message.time)));
+  apply_skipped_message(state, message);
+}
+
 void Tracker::add_turn_packet(const DecodedPacket& packet) {
   implementation_->get_turn_monitor().add_packet(packet);
 }
@@ -459,8 +483,10 @@ void Tracker::report_isolation() {
   state.last_isolation_time = state.now;
 }
 
-void Tracker::set_admission(double level, uint64_t call_limit, std::string_view reason) {
-  implementation_->get_state().admission.set_limits(level, call_limit, reason);
+void Tracker::set_admission(double level, uint64_t call_limit, std::string_view reason, bool refuses_early) {
+  TrackerState& state = implementation_->get_state();
+  state.admission.set_limits(level, call_limit, reason);
+  state.refused.is_enabled = refuses_early;
 }
 
 void Tracker::advance_time(Timestamp time) { implementation_->advance_time(time); }

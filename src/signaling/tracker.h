@@ -12,6 +12,7 @@
 #include "protocol/turn.h"
 #include "signaling/link_options.h"
 #include "signaling/media_bridge.h"
+#include "signaling/skipped_message.h"
 #include "signaling/tracker_output.h"
 #include "sip_input/hep_coverage.h"
 #include "sip_input/sip_input_options.h"
@@ -89,6 +90,10 @@ class Tracker {
   // that is not signaling or an ICMP message that quotes none: the caller then treats it as media.
   bool add_packet(const Observation& observation, const DecodedPacket& packet, uint16_t link_type,
                   uint16_t tie_rank);
+  // Returns what add_packet would keep of `packet`, if that is one message of a call that is refused early.
+  // The caller then passes on the result instead of the packet, unless it has no effect.
+  std::optional<SkippedMessage> examine_datagram(const Observation& observation, const DecodedPacket& packet);
+  void add_skipped_message(const SkippedMessage& message);
   // Notes TURN allocations and data. Call it for every packet that is not known to be RTP.
   void add_turn_packet(const DecodedPacket& packet);
   // Notes a packet of a tunnel between `hosts` that cannot be entered. Returns false if it has no effect.
@@ -114,7 +119,7 @@ class Tracker {
   // See Engine::report_isolation.
   void report_isolation();
   // See Engine::set_admission.
-  void set_admission(double level, uint64_t call_limit, std::string_view reason);
+  void set_admission(double level, uint64_t call_limit, std::string_view reason, bool refuses_early = false);
   // Runs the timers. Call it every 100 ms, and at the same times in a replay.
   void advance_time(Timestamp time);
   // As of the latest advance_time.

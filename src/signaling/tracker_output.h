@@ -105,6 +105,8 @@ struct TrackerOutput {
   std::vector<LegIdentity> identity_changes;
   std::vector<PeerItem> peer_items;
   std::vector<pb::Record> records;
+  // Times in which the bindings of calls without a leg are missing. Those of all other calls are complete.
+  std::vector<TimeRange> omissions;
   std::vector<pb::Loss> losses;  // Signaling of unknown calls that exceeded a limit.
 };
 

@@ -18,7 +18,7 @@ void serialize_scalars(auto& state, auto& archive) {
   archive.serialize_fields(state.now, state.node_names, state.admission, state.hep_coverage,
                            state.last_copy_time, state.signaling_loss_end, state.statistics,
                            state.reported_loss, state.unreadable, state.last_isolation_time,
-                           state.link_history, state.removed_legs);
+                           state.link_history, state.removed_legs, state.refused);
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 #include "signaling/call_admission.h"
 #include "signaling/leg_limits.h"
 #include "signaling/leg_table.h"
+#include "signaling/refused_calls.h"
 #include "signaling/removed_legs.h"
 #include "signaling/tracker.h"
 #include "sip_input/sip_input.h"
@@ -58,6 +59,7 @@ struct TrackerState {
   LegTable legs;
   std::vector<std::string> node_names = {options.node};
   CallAdmission admission{options.max_leg_count};
+  RefusedCalls refused{options.leg_memory_limit};
   Timestamp signaling_loss_end = 0;
   Timestamp last_isolation_time = 0;  // See Engine::report_isolation.
   TimeRange reported_loss;            // The latest range of add_loss.

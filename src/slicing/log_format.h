@@ -31,6 +31,7 @@ enum class ControlType : uint8_t {
   kIsolation,
   kClockOffset,
   kDecryptionFailure,
+  kSkippedMessage,
 };
 
 inline constexpr uint32_t kMaxTrackCount = 1 << 24;

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "fragment/fragment.h"
+#include "sniffer/ring_drain.h"
 
 namespace callcap {
 namespace {
@@ -38,6 +39,11 @@ constexpr double kNominalMemorySize = 130'000;
 // A node with fewer observations per call and second carries only signaling.
 constexpr double kMinMediaObservationRate = 30;
 
+// Above this CPU utilization, a node stops following the dialogs of the calls that it sheds.
+constexpr double kEarlyRefusalThreshold = 0.5;
+// A node that has had media within this time does not, because only their bindings let it filter their RTP.
+constexpr Duration kMediaNodeTimeout = kHour;
+
 }  // namespace
 
 Admission AdmissionController::update_admission(const LoadSample& sample) {
@@ -61,7 +67,19 @@ Admission AdmissionController::update_admission(const LoadSample& sample) {
     admission.level = std::floor(level * kLevelStepCount) / kLevelStepCount;
     admission.reason = highest.reason;
   }
+  admission.refuses_early = update_early_refusal();
   return admission;
+}
+
+bool AdmissionController::update_early_refusal() {
+  const LoadSample& first = samples_.front();
+  const LoadSample& last = samples_.back();
+  if (last.local_binding_count != first.local_binding_count) last_local_binding_time_ = last.time;
+  const bool lacks_cpu =
+      get_cpu_utilization().value > kEarlyRefusalThreshold || get_sustained_ring_fill() > RingDrain::kMaxRingFill;
+  // The utilization falls because of the early refusal, so only the end of the shedding ends it.
+  const bool continues = refuses_early_ && last.shed_call_count != first.shed_call_count;
+  return refuses_early_ = (lacks_cpu || continues) && last.time > last_local_binding_time_ + kMediaNodeTimeout;
 }
 
 double AdmissionController::get_average_call_count() const {
@@ -95,21 +113,28 @@ AdmissionController::Utilization AdmissionController::get_nominal_call_utilizati
        {kNominalMemorySize / MemoryLimits(options_.memory_budget).admitted_packets, "memory_budget"}});
 }
 
-AdmissionController::Utilization AdmissionController::get_load_utilization() const {
+// In the time of the packets, so that the load is their demand, whether the sniffer lags or catches up.
+double AdmissionController::get_window_duration() const {
+  return std::max(samples_.back().capture_time - samples_.front().capture_time, kSliceDuration);
+}
+
+AdmissionController::Utilization AdmissionController::get_cpu_utilization() const {
   const LoadSample& first = samples_.front();
   const LoadSample& last = samples_.back();
-  // While the sniffer catches up after a stall, the capture time advances faster than the clock.
-  const double duration =
-      std::max({last.time - first.time, last.capture_time - first.capture_time, kSliceDuration});
+  const double duration = get_window_duration();
   const double cores = (last.process_cpu_time - first.process_cpu_time) / duration;
-  const double observation_rate = (last.observation_count - first.observation_count) / duration * kSecond;
   const double thread_share =
       (last.capture_busy_time - first.capture_busy_time) / duration + last.checkpoint_share;
+  return std::max<Utilization>({{cores / options_.cpu_budget.value_or(kUnlimited), "cpu_budget"},
+                                {thread_share / kCaptureThreadLimit, "capture_thread"}});
+}
+
+AdmissionController::Utilization AdmissionController::get_load_utilization() const {
+  const double observation_rate = (samples_.back().observation_count - samples_.front().observation_count) /
+                                  get_window_duration() * kSecond;
   return std::max<Utilization>(
-      {{options_.cpu_budget ? cores / *options_.cpu_budget : 0, "cpu_budget"},
-       {options_.max_observation_rate ? observation_rate / *options_.max_observation_rate : 0,
-        "observation_rate"},
-       {thread_share / kCaptureThreadLimit, "capture_thread"},
+      {get_cpu_utilization(),
+       {observation_rate / options_.max_observation_rate.value_or(kUnlimited), "observation_rate"},
        {static_cast<double>(
             std::ranges::max(samples_, {}, &LoadSample::engine_memory_size).engine_memory_size) /
             MemoryLimits(options_.memory_budget).admitted_packets,

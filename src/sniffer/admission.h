@@ -12,6 +12,7 @@ struct Admission {
   double level = 1;
   uint64_t call_limit = std::numeric_limits<uint64_t>::max();
   std::string reason;
+  bool refuses_early = false;
 
   bool operator==(const Admission&) const = default;
 };
@@ -51,6 +52,8 @@ struct LoadSample {
   Duration process_cpu_time = 0;
   Duration capture_busy_time = 0;
   uint64_t observation_count = 0;
+  uint64_t shed_call_count = 0;
+  uint64_t local_binding_count = 0;
   // Gauges.
   uint64_t active_call_count = 0;
   double checkpoint_share = 0;  // Of the capture thread's time, in the latest interval between checkpoints.
@@ -87,17 +90,22 @@ class AdmissionController {
 
   // Resources whose use is proportional to the number of admitted calls.
   Utilization get_nominal_call_utilization() const;
+  Utilization get_cpu_utilization() const;
   Utilization get_load_utilization() const;
   Utilization get_backlog_utilization() const;
+  double get_window_duration() const;
   double get_average_call_count() const;
   double get_sustained_ring_fill() const;
   // These return a limit on concurrent calls. `load` is the value of get_load_utilization.
   double estimate_capacity(double load) const;
   double update_burst_limit(double load);
+  bool update_early_refusal();
 
   const SnifferOptions options_;
   std::deque<LoadSample> samples_;
   std::deque<double> burst_limits_;
+  Timestamp last_local_binding_time_ = -kMaxTimestamp;
+  bool refuses_early_ = false;
 };
 
 }  // namespace callcap

@@ -9,7 +9,7 @@
 namespace callcap {
 namespace {
 
-// A longer poll is a stall of the process, not load.
+// A longer poll is a stall of the process, not load, unless the previous one was as long.
 constexpr Duration kMaxCountedPollTime = 500 * kMillisecond;
 // The same holds for a checkpoint that exceeds that time by more than its size takes at this rate.
 constexpr uint64_t kMinCheckpointBytesPerSecond = 50'000'000;
@@ -88,7 +88,7 @@ Task<> CaptureLoop::run_capture() {
     const auto encode = [&] { return encode_checkpoint(*checkpoint); };
     start_file(*checkpoint, co_await run_in_worker(loop, WorkerPool::kCapture, encode));
   }
-  while (true) {
+  for (Duration previous_busy_time = 0;;) {
     CaptureInput input = prepare_input();
     const pb::BatchMetadata progress = save_progress();
     SharedBytes encoded_batch;
@@ -108,7 +108,8 @@ Task<> CaptureLoop::run_capture() {
       return polled;
     });
     load_.capture_time = result.time;
-    load_.capture_busy_time += std::min(result.busy_time, kMaxCountedPollTime);
+    load_.capture_busy_time += std::min(result.busy_time, std::max(kMaxCountedPollTime, previous_busy_time));
+    previous_busy_time = result.busy_time;
     load_.ring_fill = result.ring_fill;
     load_.moved_size = result.moved_size;
     spill_polls(std::move(result.unspilled_polls));
@@ -205,6 +206,8 @@ std::optional<Admission> CaptureLoop::update_admission(Timestamp now) {
   load_.time = now;
   if (options_.cpu_budget) load_.process_cpu_time = options_.get_process_cpu_time();
   load_.observation_count = statistics_.observation_count;
+  load_.shed_call_count = statistics_.shed_call_count;
+  load_.local_binding_count = statistics_.local_binding_count;
   load_.fullest_table = statistics_.fullest_table;
   load_.active_call_count = statistics_.active_call_count;
   load_.engine_memory_size = statistics_.call_byte_count;
@@ -391,6 +394,8 @@ void CaptureLoop::report_metrics(pb::NodeStatus& status) const {
   add("unlinked_legs_total", "Legs that have a gap because their parent is not proven.",
       statistics_.unlinked_leg_count);
   add("shed_calls_total", "Calls marked as not captured.", statistics_.shed_call_count);
+  add("skipped_packets_total", "Signaling packets of shed calls that were not logged.",
+      statistics_.skipped_packet_count);
   add("active_calls", "Admitted calls in progress.", statistics_.active_call_count);
   add("active_streams", "Media streams in progress.", statistics_.active_stream_count);
   add("admission_level", "Share of new calls that is admitted.", admission_ ? admission_->level : 1);

@@ -25,6 +25,7 @@ LIBRARY_PROGRAMS = {
 # For each other program: its arguments, and patterns for figures that must be positive.
 TEXT_PROGRAMS = {
     "tracker_benchmark": ([], [r"(\d+) packets", r"(\d+) records", r"(\d+) peer items"]),
+    "proxy_benchmark": ([], [r"admitted: ([\d.]+) us", r"shed: ([\d.]+) us", r"refused early: ([\d.]+) us"]),
     "index_benchmark": (
         ["--prefill-calls=1000", "--call-rate=20", "--warmup-seconds=1", "--phase-seconds=1"],
         [r"(\d+) bytes per call", r"(\d+) records/s", r"(\d+) queries", r"(\d+) rows copied"]),

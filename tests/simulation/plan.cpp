@@ -68,7 +68,7 @@ json make_fault_json(const Fault& fault) {
 }  // namespace
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SnifferLimits, max_concurrent_calls, max_observation_rate,
-                                                memory_budget, disk_budget)
+                                                memory_budget, disk_budget, capture_thread_rate)
 
 std::string Plan::get_failure_domain(const std::string& node) const {
   const auto entry = failure_domains.find(node);

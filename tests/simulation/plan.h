@@ -56,6 +56,8 @@ struct SnifferLimits {
   uint64_t max_observation_rate = 0;
   uint64_t memory_budget = 0;
   uint64_t disk_budget = 0;
+  // If not 0, the capture thread takes simulated time, and handles this many packets per second.
+  uint64_t capture_thread_rate = 0;
 };
 
 // Everything that determines a run. docs/design/simulation.md describes the JSON form.

@@ -27,7 +27,28 @@ SnifferOptions make_sniffer_options(const Plan& plan, const std::string& node) {
   if (limits.max_observation_rate > 0) options.max_observation_rate = limits.max_observation_rate;
   if (limits.memory_budget > 0) options.memory_budget = limits.memory_budget;
   if (limits.disk_budget > 0) options.disk_budget = limits.disk_budget;
+  // The clock stands still during a simulated job, so a sniffer cannot measure its capture thread.
+  if (limits.capture_thread_rate > 0) options.cpu_budget = 0.95;
   return options;
+}
+
+// Each job of the capture thread takes the time for the packets of the previous one, and adds it to `cpu_time`.
+void limit_capture_thread(SimulatedLoop& loop, const NodeRoles& roles, uint64_t packet_rate, Duration& cpu_time) {
+  // Relative to another packet of a proxy. proxy_benchmark measures it.
+  constexpr double kSkippedPacketCost = 1.0 / 11;
+  loop.set_capture_cpu_time([&roles, &cpu_time, packet_rate, previous_count = 0.0]() mutable {
+    double count = 0;
+    const pb::NodeStatus status = roles.get_status();
+    for (const pb::Metric& metric : status.metrics()) {
+      if (metric.name() == "sniffer_observations_total") count += metric.value();
+      if (metric.name() == "sniffer_skipped_packets_total") count -= (1 - kSkippedPacketCost) * metric.value();
+    }
+    // The first value includes the packets of earlier processes.
+    const auto duration = static_cast<Duration>(previous_count == 0 ? 0 : (count - previous_count) * kSecond / packet_rate);
+    previous_count = count;
+    cpu_time += duration;
+    return duration;
+  });
 }
 
 }  // namespace
@@ -35,6 +56,7 @@ SnifferOptions make_sniffer_options(const Plan& plan, const std::string& node) {
 struct SimulatedSystem::Process {
   std::unique_ptr<PacketSource> packet_source;
   std::unique_ptr<KeyValueStore> index_store;
+  Duration cpu_time = 0;
   std::optional<NodeRoles> roles;
 };
 
@@ -144,12 +166,18 @@ SimulatedNode& SimulatedSystem::add_node_with_roles(pb::NodeInfo info,
     auto process = std::make_shared<Process>();
     if (info.is_sniffer()) process->packet_source = rings_.at(info.name()).open_source();
     if (info.is_index()) process->index_store = std::make_unique<SimulatedKeyValueStore>(context.disk);
+    SnifferOptions options = make_sniffer_options(plan_, info.name());
+    options.get_process_cpu_time = [&cpu_time = process->cpu_time] { return cpu_time; };
     process->roles.emplace(context,
                            RoleResources{.packet_source = process->packet_source.get(),
-                                         .sniffer_options = make_sniffer_options(plan_, info.name()),
+                                         .sniffer_options = options,
                                          .is_store = info.is_store(),
                                          .index_store = process->index_store.get(),
                                          .resident_mark = &get_node(info.name()).get_resident_mark()});
+    if (options.cpu_budget) {
+      limit_capture_thread(static_cast<SimulatedLoop&>(context.loop), *process->roles,
+                           plan_.limits.at(info.name()).capture_thread_rate, process->cpu_time);
+    }
     context.loop.spawn_task(maintain_registration(context, addresses));
     return process;
   });
