@@ -1,4 +1,4 @@
-"""Performs the procedures of docs/operator/deployment.md in order, on one cluster that captures calls."""
+"""Performs the procedures of docs/operator in order, on one hand-started cluster that captures calls."""
 
 import contextlib
 import json
@@ -44,8 +44,10 @@ class Deployment:
         self.wait_until_healthy()
 
     def issue_certificate(self, name, *options):
+        roles = "sniffer,store,api" if name == "gateway" else "index,store,api"
         command = ISSUE_COMMAND.replace("/root/callcap-credentials", str(self.credentials))
         run_command("env", "-C", self.host.directory, f"PATH={BUILD_DIRECTORY}", f"NAME={name}",
+                    f"ROLES={'sniffer' if name in ETCD_MEMBERS else roles}",
                     f"IP={ADDRESSES[name]}", "/bin/sh", "-c", " ".join([command.strip(), *options]))
 
     def start_process(self, name, roles=("index,store",)):
