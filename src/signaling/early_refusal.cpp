@@ -14,8 +14,8 @@ namespace callcap::signaling {
 namespace {
 
 constexpr Duration kOmissionStep = kSecond;
-// A node that has sent no item for a child leg in this time is taken for a proxy, whose legs are roots.
-constexpr Duration kChildItemLifetime = kHour;
+// Of an entry of RefusedCalls::late_child_times.
+constexpr Duration kLateChildLifetime = kDay;
 
 uint64_t make_peer_refusal_key(const LegId& id) { return ~id.tag_hash; }
 
@@ -38,12 +38,20 @@ void add_neighbors(const TrackerState& state, const TransportMessage& transport,
   }
 }
 
-// True if the node `source` may yet report that the leg of its INVITE has a parent, whose root decides the
-// admission. A node that reads a backlog has that item before the INVITE.
-bool may_await_ancestry(const TrackerState& state, NodeId source, Timestamp time) {
-  const auto entry = state.refused.child_item_times.find(state.node_names[source]);
-  return entry != state.refused.child_item_times.end() && entry->second < time + kOrderingMargin &&
-         entry->second + kChildItemLifetime > time;
+// True if the node `source` may yet report that the leg of its INVITE joins an established call.
+bool may_send_late_child(const TrackerState& state, NodeId source) {
+  const auto entry = state.refused.late_child_times.find(state.node_names[source]);
+  return entry != state.refused.late_child_times.end() && entry->second + kLateChildLifetime > state.now;
+}
+
+// True if only `item` tells this node that a new leg joins an established call.
+bool reveals_late_child(const TrackerState& state, const pb::SignalingItem& item) {
+  if (!item.has_ancestry() || item.is_in_setup() || item.has_refusal() ||
+      item.ancestry().link_time() < item.time() - kOrderingMargin)
+    return false;
+  const LegId id = from_proto(item.leg());
+  const Leg* leg = state.legs.find_leg(id);
+  return leg ? leg->has_sip && leg->is_refusable && !leg->is_entry : state.refused.setup_keys.contains(id.tag_hash);
 }
 
 // Returns the hashes of the other Call-IDs that an INVITE names as its parent or as the dialog that it replaces.
@@ -98,10 +106,10 @@ bool refuse_invite(TrackerState& state, const SipMessage& message, const Transpo
   } else if (!is_repeated && !has_refused_parent && !refused.setup_keys.contains(make_peer_refusal_key(leg.id))) {
     // The parent of a leg from outside can be on any node.
     if (hop.source.is_other_node()
-            ? !keys.replaced_dialog.empty() || may_await_ancestry(state, hop.source.node, transport.time)
+            ? !keys.replaced_dialog.empty() || may_send_late_child(state, hop.source.node)
             : !named.empty())
       return false;
-    std::optional<std::string> reason = state.admission.find_refusal(leg.id, state.get_leg_table_use());
+    std::optional<std::string> reason = state.admission.find_refusal(named.empty() ? leg.id : LegId{named[0]}, state.get_leg_table_use());
     if (!reason) return false;
     skipped.reason = *std::move(reason);
   }
@@ -241,10 +249,7 @@ void apply_skipped_message(TrackerState& state, const SkippedMessage& message) {
 
 bool consume_refused_item(TrackerState& state, const std::string& sender, const pb::SignalingItem& item) {
   RefusedCalls& refused = state.refused;
-  if (item.has_ancestry()) {
-    Timestamp& time = refused.child_item_times[sender];
-    time = std::max(time, item.time());
-  }
+  if (reveals_late_child(state, item)) refused.late_child_times[sender] = state.now;
   if (!refused.is_enabled && refused.call_ids.is_empty()) return false;
   const auto is_refused = [&](uint64_t call_id_hash) { return is_refused_call_id(state, call_id_hash); };
   if (item.has_returned_invite() || item.has_replacing_leg()) {

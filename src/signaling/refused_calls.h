@@ -22,7 +22,7 @@ struct RefusedCalls {
   }
   void serialize(auto& archive) {
     archive(is_enabled, call_ids, setup_keys, cookies, last_refusal_time, last_reason, omission_end,
-            child_item_times);
+            late_child_times);
   }
 
   size_t max_size;
@@ -35,8 +35,8 @@ struct RefusedCalls {
   std::string last_reason;
   // The peers have been told that this node may omit the bindings of refused calls until this time.
   Timestamp omission_end = 0;
-  // By node name: the time of its latest peer item for a leg that has a parent.
-  std::map<std::string, Timestamp> child_item_times;
+  // By node name: when it last sent this node a leg that joined an established call without naming it.
+  std::map<std::string, Timestamp> late_child_times;
 };
 
 }  // namespace callcap::signaling

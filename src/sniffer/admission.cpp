@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "fragment/fragment.h"
-#include "sniffer/ring_drain.h"
 
 namespace callcap {
 namespace {
@@ -13,8 +12,9 @@ constexpr double kUnlimited = std::numeric_limits<double>::infinity();
 
 // Load is averaged over one slice, because emitting and storing a slice is a burst of work.
 constexpr size_t kWindowSampleCount = kSliceDuration / AdmissionController::kSampleInterval + 1;
-// The rings count as full only if they stay full for this many samples, so that a stall sheds nothing.
-constexpr size_t kRingSampleCount = 15;
+// The rings count as full only if they stay full for this time and this many samples, so that a stall sheds nothing.
+constexpr Duration kRingFillDuration = 1400 * kMillisecond;
+constexpr ptrdiff_t kMinRingSampleCount = 4;
 constexpr double kRingFillLimit = 0.7;
 // Full rings are no overload while the sniffer reads them this much faster than real time.
 constexpr double kCatchUpSpeed = 1.25;
@@ -39,8 +39,9 @@ constexpr double kNominalMemorySize = 130'000;
 // A node with fewer observations per call and second carries only signaling.
 constexpr double kMinMediaObservationRate = 30;
 
-// Above this CPU utilization, a node stops following the dialogs of the calls that it sheds.
-constexpr double kEarlyRefusalThreshold = 0.5;
+// Above this CPU utilization, a node stops following the dialogs of the calls that it sheds. It does so no
+// sooner, because a relay without visible control needs their bindings to tell their media from other calls'.
+constexpr double kEarlyRefusalThreshold = 0.95;
 // A node that has had media within this time does not, because only their bindings let it filter their RTP.
 constexpr Duration kMediaNodeTimeout = kHour;
 
@@ -76,7 +77,7 @@ bool AdmissionController::update_early_refusal() {
   const LoadSample& last = samples_.back();
   if (last.local_binding_count != first.local_binding_count) last_local_binding_time_ = last.time;
   const bool lacks_cpu =
-      get_cpu_utilization().value > kEarlyRefusalThreshold || get_sustained_ring_fill() > RingDrain::kMaxRingFill;
+      get_cpu_utilization().value > kEarlyRefusalThreshold || get_sustained_ring_fill() > kRingFillLimit;
   // The utilization falls because of the early refusal, so only the end of the shedding ends it.
   const bool continues = refuses_early_ && last.shed_call_count != first.shed_call_count;
   return refuses_early_ = (lacks_cpu || continues) && last.time > last_local_binding_time_ + kMediaNodeTimeout;
@@ -142,16 +143,18 @@ AdmissionController::Utilization AdmissionController::get_load_utilization() con
 }
 
 double AdmissionController::get_sustained_ring_fill() const {
-  if (samples_.size() < kRingSampleCount) return 0;
-  const auto first = samples_.end() - kRingSampleCount;
   const LoadSample& last = samples_.back();
+  auto first = samples_.end() - 1;
+  for (; samples_.end() - first < kMinRingSampleCount || first->time > last.time - kRingFillDuration; --first) {
+    if (first == samples_.begin()) return 0;
+  }
   const bool is_catching_up =
       last.capture_time - first->capture_time > kCatchUpSpeed * (last.time - first->time);
   if (is_catching_up) return 0;
   double fill = 1;
-  // While packets wait in memory, the rings are as good as full.
+  // While packets wait in memory or for a later poll, the rings are as good as full.
   for (const LoadSample& sample : std::ranges::subrange(first, samples_.end()))
-    fill = std::min(fill, sample.moved_size > 0 ? 1 : sample.ring_fill);
+    fill = std::min(fill, sample.moved_size > 0 || sample.has_backlog ? 1 : sample.ring_fill);
   return fill;
 }
 

@@ -59,6 +59,7 @@ struct LoadSample {
   double checkpoint_share = 0;  // Of the capture thread's time, in the latest interval between checkpoints.
   double ring_fill = 0;
   uint64_t moved_size = 0;  // Of the packets that left the rings before the engine could read them.
+  bool has_backlog = false;
   uint64_t engine_memory_size = 0;
   uint64_t log_size = 0;
   uint64_t free_disk_size = std::numeric_limits<uint64_t>::max();  // That the log may still take.

@@ -111,6 +111,7 @@ Task<> CaptureLoop::run_capture() {
     load_.capture_busy_time += std::min(result.busy_time, std::max(kMaxCountedPollTime, previous_busy_time));
     previous_busy_time = result.busy_time;
     load_.ring_fill = result.ring_fill;
+    load_.has_backlog = result.next_poll_time == input.now;
     load_.moved_size = result.moved_size;
     spill_polls(std::move(result.unspilled_polls));
     table_overflows_.add_events(

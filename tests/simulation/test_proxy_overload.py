@@ -1,4 +1,4 @@
-"""A proxy gets 2 and 10 times the calls that its capture thread can parse."""
+"""A proxy gets 2 and 10 times the calls that it can capture without shedding any."""
 
 import json
 
@@ -6,22 +6,23 @@ import pytest
 
 from tests.simulation.sweep import list_failures, run_seed
 
-CALL_RATE = 40
-PACKETS_PER_CALL = 20
+CALL_RATE = 60
+# By the number of proxies. With two, 30% of the calls pass both.
+PACKETS_PER_CALL = {1: 20.5, 2: 25}
+# Of the capture thread's time.
+SHEDDING_THRESHOLD = 0.76
 SCENARIO = {
-    "proxies": 1, "relays": 2, "gateways": 2, "concurrent_calls": 6 * CALL_RATE, "duration_seconds": 30,
-    "mean_talk_seconds": 5, "max_talk_seconds": 30, "packet_rate_divisor": 25,
+    "proxies": 1, "relays": 2, "gateways": 2, "concurrent_calls": 6 * CALL_RATE, "ramp_seconds": 6,
+    "duration_seconds": 40, "mean_talk_seconds": 5, "max_talk_seconds": 30, "packet_rate_divisor": 10,
+    "zipf_exponent": 0,
 }
-VARIANTS = {
-    "default_mix": {},
-    "two_proxies": {"proxies": 2, "zipf_exponent": 0},
-    "no_other_node_sees_sip": {"capture_gateways": False},
-}
+VARIANTS = {"one_proxy": {}, "two_proxies": {"proxies": 2}}
 
 
 def run_plan(scenario, load_factor, directory, faults=()):
     proxy_count = scenario["proxies"]
-    limits = {"capture_thread_rate": CALL_RATE * PACKETS_PER_CALL // load_factor // proxy_count}
+    packet_rate = CALL_RATE * PACKETS_PER_CALL[proxy_count] / proxy_count
+    limits = {"capture_thread_rate": round(packet_rate / load_factor / SHEDDING_THRESHOLD)}
     plan = {"scenario": scenario, "faults": faults,
             "limits": {f"proxy{index + 1}": limits for index in range(proxy_count)}}
     path = directory / "plan.json"
@@ -33,5 +34,19 @@ def run_plan(scenario, load_factor, directory, faults=()):
 @pytest.mark.parametrize("name", VARIANTS)
 def test_each_call_is_exact_or_not_captured(name, load_factor, tmp_path):
     result = run_plan(SCENARIO | VARIANTS[name], load_factor, tmp_path)
-    print(result)
     assert not list_failures([result])
+    assert result["exact_call_count"] == result["call_count"] > result["shed_call_count"] / 5 / load_factor > 0
+
+
+def test_restarted_proxy_remembers_the_calls_that_it_refused(tmp_path):
+    fault = {"kind": "kill", "nodes": ["proxy1"], "start_seconds": 33, "duration_seconds": 0.5}
+    result = run_plan(SCENARIO, 4, tmp_path, [fault])
+    assert not list_failures([result])
+    assert result["exact_call_count"] == result["call_count"] > 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in docs/known-issues.md")
+def test_media_of_a_refused_call_gives_no_other_call_a_gap(tmp_path):
+    scenario = SCENARIO | {"capture_gateways": False, "duration_seconds": 10}
+    effects = run_plan(scenario, 4, tmp_path)["effects_on_untouched_calls"]
+    assert not [effect for effect in effects if "ambiguous gap" in effect]

@@ -1,0 +1,138 @@
+#include <fmt/core.h>
+
+#include "signaling/recent_keys.h"
+#include "unit/signaling/tracker_fixture.h"
+
+namespace callcap::test_packets {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class EarlyRefusalTest : public TrackerFixture {
+ protected:
+  void set_level(double level, const std::string& node = "proxy") {
+    nodes[node].tracker->set_admission(level, 1000, "capture_thread", /*refuses_early=*/true);
+  }
+  size_t count_legs() { return nodes["proxy"].tracker->get_statistics().leg_count; }
+  std::vector<std::string> list_shed_call_ids(const std::string& node = "proxy") {
+    std::vector<std::string> call_ids;
+    for (const pb::Record& record : get_records(node, pb::Record::kShed))
+      call_ids.push_back(record.shed().call_id());
+    return call_ids;
+  }
+};
+
+TEST_F(EarlyRefusalTest, CallHasOneRecordAndNoLegAndIsShedOnEveryNode) {
+  set_level(0);
+  offer_call();
+  answer_call();
+  advance_time(10 * kMinute);
+  send_request(incoming, "BYE");
+  send_request(outgoing, "BYE");
+  EXPECT_EQ(count_legs(), 0u);
+  ASSERT_EQ(nodes["proxy"].records.size(), 1u);
+  const pb::ShedRecord& shed = nodes["proxy"].records[0].shed();
+  EXPECT_EQ(shed.call_id(), "a");
+  EXPECT_EQ(shed.reason(), "capture_thread");
+  EXPECT_NE(shed.to_number(), "");
+  EXPECT_EQ(nodes["proxy"].loss_count, 0u);
+  EXPECT_THAT(get_records("gateway", pb::Record::kLegState), IsEmpty());
+  ASSERT_THAT(nodes["relay"].bindings, testing::Not(IsEmpty()));
+  for (const auto& [id, binding] : nodes["relay"].bindings) EXPECT_TRUE(binding.identity.is_shed);
+}
+
+TEST_F(EarlyRefusalTest, ChildIsRefusedAfterTheOverloadHasEnded) {
+  set_level(0);
+  send_invite(incoming);
+  nodes["proxy"].tracker->set_admission(1, 1000, "");
+  send_invite({kGatewayHop, "unrelated-id", "other-tag"});
+  advance_time(kHour);
+  send_invite({kGatewayHop, "a-b2b_2"});
+  EXPECT_THAT(list_shed_call_ids(), testing::IsSupersetOf({"a", "unrelated-id", "a-b2b_2"}));
+  EXPECT_THAT(get_records("proxy", pb::Record::kLegState), IsEmpty());
+}
+
+TEST_F(EarlyRefusalTest, AdmittedCallKeepsItsChildAndItsReplacingLeg) {
+  send_invite(incoming);
+  set_level(0);
+  send_invite({kOtherCallerHop, "refused"});
+  outgoing = {kGatewayHop, "a-b2b_1"};
+  send_invite(outgoing);
+  send_response(incoming, 200);
+  const TestDialog replacing{.flow = kOtherCallerHop,
+                             .call_id = "r",
+                             .headers = "Replaces: a;from-tag=a-caller;to-tag=callee\r\n"};
+  send_invite(replacing);
+  EXPECT_THAT(list_shed_call_ids(), ElementsAre("refused"));
+  EXPECT_THAT(get_links("proxy", outgoing), ElementsAre("parent a call_id_suffix"));
+  EXPECT_THAT(get_links("proxy", replacing), Contains("parent a replaces"));
+}
+
+TEST_F(EarlyRefusalTest, LegThatReplacesARefusedDialogIsRefusedOnAnyNode) {
+  set_level(0);
+  send_invite(incoming);
+  const std::string header = "Replaces: a;from-tag=a-caller;to-tag=callee\r\n";
+  send_invite({.flow = kOtherCallerHop, .call_id = "local", .headers = header});
+  send_invite({.flow = make_flow("198.18.0.2:5060", "198.18.1.2:5060"), .call_id = "remote", .headers = header});
+  EXPECT_THAT(list_shed_call_ids(), ElementsAre("a", "local"));
+  EXPECT_THAT(list_shed_call_ids("gateway"), ElementsAre("remote"));
+}
+
+TEST_F(EarlyRefusalTest, ConstantDoesNotLinkTheChildOfARefusedCallToAnAdmittedOne) {
+  const std::string header = "Cisco-Guid: 1234567890-1234567890\r\n";
+  send_invite({.flow = kCallerHop, .call_id = "admitted", .headers = header});
+  set_level(0);
+  send_invite({.flow = kCallerHop, .call_id = "refused", .headers = header});
+  const TestDialog child{.flow = kGatewayHop, .call_id = "child", .headers = header};
+  send_invite(child);
+  EXPECT_THAT(get_links("proxy", child), testing::Not(Contains(testing::StartsWith("parent"))));
+  EXPECT_THAT(get_gap_reasons("proxy", {kCallerHop, "admitted"}), testing::Not(IsEmpty()));
+}
+
+TEST_F(EarlyRefusalTest, NextCallWithTheIdentifiersIsAdmitted) {
+  set_level(0);
+  send_invite(incoming);
+  set_level(1);
+  send_invite(incoming);
+  EXPECT_EQ(count_legs(), 0u);
+  advance_time(kMinute);
+  advance_time(kMinute);
+  send_invite(incoming);
+  send_response(incoming, 200);
+  EXPECT_EQ(count_packets("proxy", incoming), 2u);
+  EXPECT_THAT(list_shed_call_ids(), ElementsAre("a"));
+}
+
+TEST_F(EarlyRefusalTest, NodeWaitsForTheRootIfItsNeighborAddsLegsToEstablishedCalls) {
+  send_invite(incoming);
+  send_response(incoming, 200);
+  delays_peer_items = true;
+  for (const int number : {1, 2}) {
+    advance_time(3 * kSecond);
+    outgoing = {kGatewayHop, fmt::format("a-b2b_{}", number)};
+    delays_peer_items = true;
+    send_invite(outgoing);
+    delays_peer_items = false;
+    advance_time(100 * kMillisecond);
+    EXPECT_EQ(count_packets("gateway", outgoing), 1u);
+    set_level(0, "gateway");
+  }
+  EXPECT_THAT(list_shed_call_ids("gateway"), IsEmpty());
+}
+
+TEST(RecentKeysTest, KeepsTheLatestKeysWithinItsSizeAndLifetime) {
+  constexpr uint64_t kCapacity = 100;
+  signaling::RecentKeys keys(kMinute, kCapacity * signaling::RecentKeys::kMaxBytesPerKey);
+  for (uint64_t key = 0; key < 1001; ++key) keys.add_key(key, kSecond);
+  keys.expire_keys(kMinute);
+  EXPECT_TRUE(keys.contains(1000 - kCapacity / 2));
+  EXPECT_FALSE(keys.contains(1000 - kCapacity));
+  keys.expire_keys(2 * kMinute);
+  keys.expire_keys(3 * kMinute);
+  EXPECT_TRUE(keys.is_empty());
+}
+
+}  // namespace
+}  // namespace callcap::test_packets
