@@ -90,7 +90,6 @@ bool refuse_invite(TrackerState& state, const SipMessage& message, const Transpo
   // Only a received INVITE after the setup can be the next call with the Call-ID.
   if (is_known && hop.is_sent_locally()) return true;
   const bool is_repeated = is_known && refused.setup_keys.contains(skipped.leg.tag_hash);
-  if (!is_repeated && !refused.is_enabled) return false;
 
   const SipEvent event{message, hop, parse_sdp(find_sdp_body(message), /*keeps_rtp_maps=*/false)};
   InviteKeys keys = extract_invite_keys(state, event);
@@ -104,6 +103,7 @@ bool refuse_invite(TrackerState& state, const SipMessage& message, const Transpo
   if (hop.is_sent_locally()) {
     if (!has_refused_parent && !is_child_of_refused_call(state, leg, event, keys)) return false;
   } else if (!is_repeated && !has_refused_parent && !refused.setup_keys.contains(make_peer_refusal_key(leg.id))) {
+    if (!refused.is_enabled) return false;
     // The parent of a leg from outside can be on any node.
     if (hop.source.is_other_node()
             ? !keys.replaced_dialog.empty() || may_send_late_child(state, hop.source.node)

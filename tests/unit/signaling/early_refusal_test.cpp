@@ -66,8 +66,8 @@ TEST_F(EarlyRefusalTest, AdmittedCallKeepsItsChildAndItsReplacingLeg) {
                              .headers = "Replaces: a;from-tag=a-caller;to-tag=callee\r\n"};
   send_invite(replacing);
   EXPECT_THAT(list_shed_call_ids(), ElementsAre("refused"));
-  EXPECT_THAT(get_links("proxy", outgoing), ElementsAre("parent a call_id_suffix"));
-  EXPECT_THAT(get_links("proxy", replacing), Contains("parent a replaces"));
+  EXPECT_THAT(get_links("proxy", outgoing), ElementsAre("PARENT a call_id_suffix"));
+  EXPECT_THAT(get_links("proxy", replacing), Contains("PARENT a replaces"));
 }
 
 TEST_F(EarlyRefusalTest, LegThatReplacesARefusedDialogIsRefusedOnAnyNode) {
@@ -87,7 +87,7 @@ TEST_F(EarlyRefusalTest, ConstantDoesNotLinkTheChildOfARefusedCallToAnAdmittedOn
   send_invite({.flow = kCallerHop, .call_id = "refused", .headers = header});
   const TestDialog child{.flow = kGatewayHop, .call_id = "child", .headers = header};
   send_invite(child);
-  EXPECT_THAT(get_links("proxy", child), testing::Not(Contains(testing::StartsWith("parent"))));
+  EXPECT_THAT(get_links("proxy", child), testing::Not(Contains(testing::StartsWith("PARENT"))));
   EXPECT_THAT(get_gap_reasons("proxy", {kCallerHop, "admitted"}), testing::Not(IsEmpty()));
 }
 
@@ -108,7 +108,6 @@ TEST_F(EarlyRefusalTest, NextCallWithTheIdentifiersIsAdmitted) {
 TEST_F(EarlyRefusalTest, NodeWaitsForTheRootIfItsNeighborAddsLegsToEstablishedCalls) {
   send_invite(incoming);
   send_response(incoming, 200);
-  delays_peer_items = true;
   for (const int number : {1, 2}) {
     advance_time(3 * kSecond);
     outgoing = {kGatewayHop, fmt::format("a-b2b_{}", number)};

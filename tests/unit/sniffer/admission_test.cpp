@@ -66,6 +66,43 @@ class LoadModel {
   std::vector<uint64_t> call_counts_;
 };
 
+// Each poll reads 150 ms of packets in 1.5 s. Returns the number of polls until no call is admitted.
+int count_saturated_polls(LoadSample& sample, AdmissionController& controller, Admission& admission) {
+  int poll_count = 0;
+  for (sample.has_backlog = true; admission.level > 0 && poll_count < 100; ++poll_count) {
+    sample.time += 1500 * kMillisecond;
+    sample.capture_busy_time += 1500 * kMillisecond;
+    sample.capture_time += 150 * kMillisecond;
+    admission = controller.update_admission(sample);
+  }
+  return poll_count;
+}
+
+TEST(AdmissionTest, SaturatedProxyRefusesEarlyUntilItShedsNoMore) {
+  for (const bool has_media : {false, true}) {
+    AdmissionController controller({});
+    LoadSample sample;
+    Admission admission;
+    const auto run_idle = [&](int shed_calls_per_sample) {
+      sample.has_backlog = false;
+      for (int count = 0; count < 100; ++count) {
+        sample.time += kStep;
+        sample.capture_time += kStep;
+        sample.shed_call_count += shed_calls_per_sample;
+        sample.local_binding_count += has_media;
+        admission = controller.update_admission(sample);
+      }
+    };
+    run_idle(1);
+    EXPECT_FALSE(admission.refuses_early);
+    EXPECT_LE(count_saturated_polls(sample, controller, admission), 4);
+    run_idle(1);
+    EXPECT_EQ(admission.refuses_early, !has_media);
+    run_idle(0);
+    EXPECT_FALSE(admission.refuses_early);
+  }
+}
+
 TEST(AdmissionTest, DefaultsAdmitTenThousandCalls) {
   LoadModel model({}, 600);
   EXPECT_EQ(model.offer_calls(10'000, 5 * kMinute), 0);
