@@ -1,5 +1,6 @@
-// Measures the capture thread's CPU time per call on a proxy with the generator's default mix, if all calls are
-// admitted, shed with their legs, or refused early. It includes the log's compression and the checkpoints.
+// Measures the capture thread's CPU time per call on a proxy with the generator's default mix, if all calls
+// are admitted, shed with their legs, or refused early. It includes the log's compression and the
+// checkpoints.
 #include <fmt/core.h>
 
 #include <ctime>
@@ -25,7 +26,8 @@ struct Poll {
 
 class MeasuredProxy {
  public:
-  MeasuredProxy(const char* name, double level, bool refuses_early, const std::shared_ptr<const Topology>& topology)
+  MeasuredProxy(const char* name, double level, bool refuses_early,
+                const std::shared_ptr<const Topology>& topology)
       : name_(name), engine_({.node = "proxy1", .interfaces = {{"access"}, {"core"}}}, topology) {
     engine_.set_admission(level, UINT64_MAX, "capture_thread", refuses_early);
   }
@@ -47,10 +49,11 @@ class MeasuredProxy {
 
   void print_costs(double call_count) const {
     const EngineStatistics statistics = engine_.get_statistics();
-    fmt::print("{}: {:.1f} us, {:.0f} log bytes and {:.1f} records per call; {:.1f} of {:.1f} packets skipped\n",
-               name_, cpu_time_ * 1e6 / CLOCKS_PER_SEC / call_count, log_size_ / call_count,
-               record_count_ / call_count, statistics.skipped_packet_count / call_count,
-               statistics.observation_count / call_count);
+    fmt::print(
+        "{}: {:.1f} us, {:.0f} log bytes and {:.1f} records per call; {:.1f} of {:.1f} packets skipped\n",
+        name_, cpu_time_ * 1e6 / CLOCKS_PER_SEC / call_count, log_size_ / call_count,
+        record_count_ / call_count, statistics.skipped_packet_count / call_count,
+        statistics.observation_count / call_count);
   }
 
  private:
@@ -63,7 +66,8 @@ class MeasuredProxy {
 
 std::shared_ptr<const Topology> make_topology(const traffic::Topology& generated) {
   auto topology = std::make_shared<Topology>();
-  const auto description = nlohmann::json::parse(generated.format_json(traffic::TopologyFormat::kLiveCluster));
+  const auto description =
+      nlohmann::json::parse(generated.format_json(traffic::TopologyFormat::kLiveCluster));
   for (const nlohmann::json& node : description["nodes"]) {
     for (const nlohmann::json& interface : node["interfaces"]) {
       for (const std::string text : interface["addresses"])

@@ -141,7 +141,8 @@ bool EvidenceCoverage::covers_source(const std::string& node, const TimeRange& r
 }
 
 bool EvidenceCoverage::covers_local_signaling(const TimeRange& range) const {
-  return common_hep_coverage_.covers_range(range) && !local_signaling_losses_.overlaps(range) && !local_omissions_.overlaps(range);
+  return common_hep_coverage_.covers_range(range) && !local_signaling_losses_.overlaps(range) &&
+         !local_omissions_.overlaps(range);
 }
 
 bool EvidenceCoverage::covers_all_sources(const TimeRange& range) const {

@@ -106,7 +106,8 @@ class EvidenceCoverage {
   void serialize(auto& archive) {
     archive(sources_, local_signaling_losses_, local_media_losses_, media_silences_, backlog_, scope_,
             earliest_unused_watermark_, earliest_watermark_, earliest_idle_watermark_, last_hole_end_,
-            local_hep_coverage_, common_hep_coverage_, hidden_hep_delays_, can_ask_all_nodes_, local_omissions_, peer_omissions_);
+            local_hep_coverage_, common_hep_coverage_, hidden_hep_delays_, can_ask_all_nodes_,
+            local_omissions_, peer_omissions_);
   }
 
  private:

@@ -239,7 +239,8 @@ void Engine::add_decryption_failure(const DecryptionFailure& failure) {
 }
 
 void Engine::set_admission(double level, uint64_t call_limit, std::string_view reason, bool refuses_early) {
-  implementation_->log_control(ControlType::kAdmission, Admission{level, call_limit, std::string(reason), refuses_early});
+  implementation_->log_control(ControlType::kAdmission,
+                               Admission{level, call_limit, std::string(reason), refuses_early});
   implementation_->get_tracker().set_admission(level, call_limit, reason, refuses_early);
 }
 

@@ -79,8 +79,8 @@ struct EngineStatistics {
   uint64_t active_stream_count = 0;
   uint64_t unbound_stream_count = 0;  // See AddressTable.
   uint64_t buffered_byte_count = 0;
-  uint64_t call_byte_count = 0;  // The part of `buffered_byte_count` that is matched or deferred.
-  uint64_t local_binding_count = 0;  // Of media addresses on this node.
+  uint64_t call_byte_count = 0;       // The part of `buffered_byte_count` that is matched or deferred.
+  uint64_t local_binding_count = 0;   // Of media addresses on this node.
   uint64_t skipped_packet_count = 0;  // Of calls that are refused early. They are not logged.
 };
 
@@ -104,7 +104,8 @@ class Engine {
   void add_capture_loss(const CaptureLoss& loss);
   void add_decryption_failure(const DecryptionFailure& failure);
   // Admits a new call if its priority (a keyed hash of its root Call-ID, in [0, 1)) is below `level` and
-  // fewer than `call_limit` calls are active. Other new calls are shed with `reason`. If `refuses_early`, such a call gets no leg and no bindings, and its messages are not logged.
+  // fewer than `call_limit` calls are active. Other new calls are shed with `reason`. If `refuses_early`,
+  // such a call gets no leg and no bindings, and its messages are not logged.
   void set_admission(double level, uint64_t call_limit, std::string_view reason, bool refuses_early = false);
   // States that no other sniffer, or none of some other site, is reachable at present. Repeat it every few
   // seconds while that holds.

@@ -1,6 +1,5 @@
 #include "signaling/early_refusal.h"
 
-
 #include "protocol/ng_framing.h"
 #include "protocol/text.h"
 #include "records/conversions.h"
@@ -51,11 +50,14 @@ bool reveals_late_child(const TrackerState& state, const pb::SignalingItem& item
     return false;
   const LegId id = from_proto(item.leg());
   const Leg* leg = state.legs.find_leg(id);
-  return leg ? leg->has_sip && leg->is_refusable && !leg->is_entry : state.refused.setup_keys.contains(id.tag_hash);
+  return leg ? leg->has_sip && leg->is_refusable && !leg->is_entry
+             : state.refused.setup_keys.contains(id.tag_hash);
 }
 
-// Returns the hashes of the other Call-IDs that an INVITE names as its parent or as the dialog that it replaces.
-std::vector<uint64_t> list_named_call_ids(const TrackerState& state, const LegId& id, const InviteKeys& keys) {
+// Returns the hashes of the other Call-IDs that an INVITE names as its parent or as the dialog that it
+// replaces.
+std::vector<uint64_t> list_named_call_ids(const TrackerState& state, const LegId& id,
+                                          const InviteKeys& keys) {
   std::vector<uint64_t> hashes;
   for (const LinkKey& key : keys.parent_keys) {
     if (key.call_id_hash != 0 && key.call_id_hash != id.call_id_hash && !key.is_placeholder)
@@ -102,14 +104,16 @@ bool refuse_invite(TrackerState& state, const SipMessage& message, const Transpo
   });
   if (hop.is_sent_locally()) {
     if (!has_refused_parent && !is_child_of_refused_call(state, leg, event, keys)) return false;
-  } else if (!is_repeated && !has_refused_parent && !refused.setup_keys.contains(make_peer_refusal_key(leg.id))) {
+  } else if (!is_repeated && !has_refused_parent &&
+             !refused.setup_keys.contains(make_peer_refusal_key(leg.id))) {
     if (!refused.is_enabled) return false;
     // The parent of a leg from outside can be on any node.
     if (hop.source.is_other_node()
             ? !keys.replaced_dialog.empty() || may_send_late_child(state, hop.source.node)
             : !named.empty())
       return false;
-    std::optional<std::string> reason = state.admission.find_refusal(named.empty() ? leg.id : LegId{named[0]}, state.get_leg_table_use());
+    std::optional<std::string> reason =
+        state.admission.find_refusal(named.empty() ? leg.id : LegId{named[0]}, state.get_leg_table_use());
     if (!reason) return false;
     skipped.reason = *std::move(reason);
   }
@@ -124,8 +128,8 @@ bool refuse_invite(TrackerState& state, const SipMessage& message, const Transpo
   return true;
 }
 
-// Sets only the Call-ID, the body and their sizes, in a third of the time that parse_sip_message takes. `text`
-// starts with a SIP message.
+// Sets only the Call-ID, the body and their sizes, in a third of the time that parse_sip_message takes.
+// `text` starts with a SIP message.
 SipMessage scan_sip_message(std::string_view text) {
   SipMessage message;
   std::string_view remaining = text;

@@ -11,7 +11,8 @@ namespace callcap::signaling {
 // The calls that a node has shed without creating their legs. early_refusal.h has the rules.
 struct RefusedCalls {
   // The sets take at most a quarter of `leg_memory_limit`, or of its default.
-  explicit RefusedCalls(size_t leg_memory_limit) : max_size(std::min(leg_memory_limit, size_t{2} << 30) / 4) {}
+  explicit RefusedCalls(size_t leg_memory_limit)
+      : max_size(std::min(leg_memory_limit, size_t{2} << 30) / 4) {}
 
   // True if a leg that this node sends at `now` may be the child of a refused call.
   bool may_have_children(Timestamp now) const {
@@ -26,7 +27,7 @@ struct RefusedCalls {
   }
 
   size_t max_size;
-  bool is_enabled = false;  // If false, every new call gets a leg.
+  bool is_enabled = false;                                 // If false, every new call gets a leg.
   RecentKeys call_ids{kAnsweredLegTimeout, max_size / 2};  // By LegId::call_id_hash.
   // The LegId::tag_hash, the numbers key and the InviteKeys::own_keys of each INVITE.
   RecentKeys setup_keys{kRetransmissionWindow, max_size / 8 * 3};

@@ -24,7 +24,8 @@ struct SkippedMessage {
   bool extends_omission = false;       // See RefusedCalls::omission_end.
 
   bool has_effect() const {
-    return !call_id.empty() || !setup_keys.empty() || cookie_key != 0 || !neighbors.empty() || extends_omission;
+    return !call_id.empty() || !setup_keys.empty() || cookie_key != 0 || !neighbors.empty() ||
+           extends_omission;
   }
   void serialize(auto& archive) {
     archive(time, leg, call_id, from_number, to_number, reason, setup_keys, cookie_key, neighbors,

@@ -396,7 +396,8 @@ std::optional<SkippedMessage> Tracker::examine_datagram(const Observation& obser
                                                         const DecodedPacket& packet) {
   TrackerState& state = implementation_->get_state();
   if (!state.refused.is_enabled || !packet.is_udp() || packet.missing_size != 0) return std::nullopt;
-  return signaling::examine_datagram(state, {observation.time, packet.source, packet.destination, observation.direction, as_text(packet.payload)});
+  return signaling::examine_datagram(state, {observation.time, packet.source, packet.destination,
+                                             observation.direction, as_text(packet.payload)});
 }
 
 void Tracker::add_skipped_message(const SkippedMessage& message) {

@@ -12,7 +12,8 @@ constexpr double kUnlimited = std::numeric_limits<double>::infinity();
 
 // Load is averaged over one slice, because emitting and storing a slice is a burst of work.
 constexpr size_t kWindowSampleCount = kSliceDuration / AdmissionController::kSampleInterval + 1;
-// The rings count as full only if they stay full for this time and this many samples, so that a stall sheds nothing.
+// The rings count as full only if they stay full for this time and this many samples, so that a stall sheds
+// nothing.
 constexpr Duration kRingFillDuration = 1400 * kMillisecond;
 constexpr ptrdiff_t kMinRingSampleCount = 4;
 constexpr double kRingFillLimit = 0.7;
@@ -80,7 +81,8 @@ bool AdmissionController::update_early_refusal() {
       get_cpu_utilization().value > kEarlyRefusalThreshold || get_sustained_ring_fill() > kRingFillLimit;
   // The utilization falls because of the early refusal, so only the end of the shedding ends it.
   const bool continues = refuses_early_ && last.shed_call_count != first.shed_call_count;
-  return refuses_early_ = (lacks_cpu || continues) && last.time > last_local_binding_time_ + kMediaNodeTimeout;
+  return refuses_early_ =
+             (lacks_cpu || continues) && last.time > last_local_binding_time_ + kMediaNodeTimeout;
 }
 
 double AdmissionController::get_average_call_count() const {
@@ -145,7 +147,8 @@ AdmissionController::Utilization AdmissionController::get_load_utilization() con
 double AdmissionController::get_sustained_ring_fill() const {
   const LoadSample& last = samples_.back();
   auto first = samples_.end() - 1;
-  for (; samples_.end() - first < kMinRingSampleCount || first->time > last.time - kRingFillDuration; --first) {
+  for (; samples_.end() - first < kMinRingSampleCount || first->time > last.time - kRingFillDuration;
+       --first) {
     if (first == samples_.begin()) return 0;
   }
   const bool is_catching_up =

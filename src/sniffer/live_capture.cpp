@@ -120,7 +120,8 @@ void LiveCapture::apply_input(const CaptureInput& input) {
   if (input.is_isolated) engine.report_isolation();
   if (input.topology) engine.set_topology(input.topology);
   if (input.admission) {
-    engine.set_admission(input.admission->level, input.admission->call_limit, input.admission->reason, input.admission->refuses_early);
+    engine.set_admission(input.admission->level, input.admission->call_limit, input.admission->reason,
+                         input.admission->refuses_early);
   }
   for (const pb::PeerUpdate& update : input.peer_updates) engine.add_peer_update(update);
   peer_update_count_ += input.peer_updates.size() + input.skipped_update_count;

@@ -32,8 +32,10 @@ SnifferOptions make_sniffer_options(const Plan& plan, const std::string& node) {
   return options;
 }
 
-// Each job of the capture thread takes the time for the packets of the previous one, and adds it to `cpu_time`.
-void limit_capture_thread(SimulatedLoop& loop, const NodeRoles& roles, uint64_t packet_rate, Duration& cpu_time) {
+// Each job of the capture thread takes the time for the packets of the previous one, and adds it to
+// `cpu_time`.
+void limit_capture_thread(SimulatedLoop& loop, const NodeRoles& roles, uint64_t packet_rate,
+                          Duration& cpu_time) {
   // Relative to another packet of a proxy. proxy_benchmark measures it.
   constexpr double kSkippedPacketCost = 1.0 / 11;
   loop.set_capture_cpu_time([&roles, &cpu_time, packet_rate, previous_count = 0.0]() mutable {
@@ -41,10 +43,12 @@ void limit_capture_thread(SimulatedLoop& loop, const NodeRoles& roles, uint64_t 
     const pb::NodeStatus status = roles.get_status();
     for (const pb::Metric& metric : status.metrics()) {
       if (metric.name() == "sniffer_observations_total") count += metric.value();
-      if (metric.name() == "sniffer_skipped_packets_total") count -= (1 - kSkippedPacketCost) * metric.value();
+      if (metric.name() == "sniffer_skipped_packets_total")
+        count -= (1 - kSkippedPacketCost) * metric.value();
     }
     // The first value includes the packets of earlier processes.
-    const auto duration = static_cast<Duration>(previous_count == 0 ? 0 : (count - previous_count) * kSecond / packet_rate);
+    const auto duration =
+        static_cast<Duration>(previous_count == 0 ? 0 : (count - previous_count) * kSecond / packet_rate);
     previous_count = count;
     cpu_time += duration;
     return duration;

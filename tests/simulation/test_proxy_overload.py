@@ -35,7 +35,8 @@ def run_plan(scenario, load_factor, directory, faults=()):
 def test_each_call_is_exact_or_not_captured(name, load_factor, tmp_path):
     result = run_plan(SCENARIO | VARIANTS[name], load_factor, tmp_path)
     assert not list_failures([result])
-    assert result["exact_call_count"] == result["call_count"] > result["shed_call_count"] / 5 / load_factor > 0
+    assert result["exact_call_count"] == result["call_count"]
+    assert result["call_count"] > result["shed_call_count"] / 5 / load_factor > 0
 
 
 def test_restarted_proxy_remembers_the_calls_that_it_refused(tmp_path):

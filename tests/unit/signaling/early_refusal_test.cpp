@@ -61,9 +61,8 @@ TEST_F(EarlyRefusalTest, AdmittedCallKeepsItsChildAndItsReplacingLeg) {
   outgoing = {kGatewayHop, "a-b2b_1"};
   send_invite(outgoing);
   send_response(incoming, 200);
-  const TestDialog replacing{.flow = kOtherCallerHop,
-                             .call_id = "r",
-                             .headers = "Replaces: a;from-tag=a-caller;to-tag=callee\r\n"};
+  const TestDialog replacing{
+      .flow = kOtherCallerHop, .call_id = "r", .headers = "Replaces: a;from-tag=a-caller;to-tag=callee\r\n"};
   send_invite(replacing);
   EXPECT_THAT(list_shed_call_ids(), ElementsAre("refused"));
   EXPECT_THAT(get_links("proxy", outgoing), ElementsAre("PARENT a call_id_suffix"));
@@ -75,7 +74,8 @@ TEST_F(EarlyRefusalTest, LegThatReplacesARefusedDialogIsRefusedOnAnyNode) {
   send_invite(incoming);
   const std::string header = "Replaces: a;from-tag=a-caller;to-tag=callee\r\n";
   send_invite({.flow = kOtherCallerHop, .call_id = "local", .headers = header});
-  send_invite({.flow = make_flow("198.18.0.2:5060", "198.18.1.2:5060"), .call_id = "remote", .headers = header});
+  send_invite(
+      {.flow = make_flow("198.18.0.2:5060", "198.18.1.2:5060"), .call_id = "remote", .headers = header});
   EXPECT_THAT(list_shed_call_ids(), ElementsAre("a", "local"));
   EXPECT_THAT(list_shed_call_ids("gateway"), ElementsAre("remote"));
 }
