@@ -27,6 +27,8 @@ const std::shared_ptr<const SelectorFilter>& RuleFollower::get_filter() {
 
 Task<const RuleSet*> RuleFollower::wait_for_rules(Timestamp time) {
   start_following();
+  // A log can be from before a step back of cluster time.
+  time = std::min(time, context_.clock.get_time());
   co_await confirmed_.wait_until([&] { return time <= confirmed_at_ + kRuleLease - kLeaseMargin; });
   co_return &rules_;
 }

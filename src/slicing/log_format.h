@@ -31,6 +31,7 @@ enum class ControlType : uint8_t {
   kIsolation,
   kClockOffset,
   kDecryptionFailure,
+  kSkippedMessage,
   kSelectorFilter,
 };
 
