@@ -14,6 +14,7 @@
 #include "records/conversions.h"
 #include "records/links.h"
 #include "records/receipts.h"
+#include "records/unread_tls.h"
 
 namespace callcap {
 namespace {
@@ -63,7 +64,7 @@ class GapFinder {
     std::vector<const pb::GapRecord*> cluster_gaps;
     for (const pb::Record* record : call_.get_records(pb::Record::kGap)) {
       const pb::GapRecord& gap = record->gap();
-      if (resolved_keys.contains(gap.key())) continue;
+      if (resolved_keys.contains(gap.key()) || gap.reason() == kUnreadTlsReason) continue;
       if (gap.has_holder() && std::ranges::count(call_.legs, from_proto(gap.holder()), &CallLeg::id) > 0)
         continue;
       if (is_log_continued(record->node(), gap.log_end()) &&
@@ -90,8 +91,9 @@ class GapFinder {
     }
     for (const pb::GapRecord* gap : cluster_gaps) {
       if (gap->range().start() >= window_.end) continue;
-      const bool may_continue = has_reason(*gap, GapReason::kShed) ||
-                                (gap->affects_all_nodes() ? !end_.is_observed() : !call_.is_answered());
+      const bool may_continue =
+          has_reason(*gap, GapReason::kShed) ||
+          (gap->affects_all_nodes() ? !end_.is_observed() : !call_.is_answered() || gap->is_open());
       add_named_call_gap(
           {gap->range().start(), get_hidden_end(may_continue)}, /*may_hide_leg=*/true,
           gap->affects_all_nodes() ? gap->reason() : get_gap_reason_name(GapReason::kAmbiguous),

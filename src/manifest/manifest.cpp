@@ -9,6 +9,7 @@
 #include "manifest/hidden_traffic.h"
 #include "manifest/manifest_id.h"
 #include "manifest/merged_leg.h"
+#include "manifest/possible_gaps.h"
 #include "manifest/timeouts.h"
 #include "manifest/uncertain_tail.h"
 #include "manifest/withheld_packets.h"
@@ -327,6 +328,7 @@ pb::Manifest build_sealed_manifest(const Call& call, const CallEnd& end, const C
   manifest.set_end_reason(end.reason);
   manifest.set_is_end_confirmed(is_end_confirmed(call, end, !gaps.empty()));
   for (pb::ManifestGap& gap : gaps) *manifest.add_gaps() = std::move(gap);
+  add_unread_tls_gaps(call, manifest);
   add_shared_ssrcs(call, manifest);
   add_streams(call, manifest);
   add_events(call, manifest);

@@ -7,7 +7,9 @@
 #include "manifest/takeovers.h"
 #include "manifest/timeouts.h"
 #include "records/conversions.h"
+#include "records/gap_reason.h"
 #include "records/unanswered_queries.h"
+#include "records/unread_tls.h"
 
 namespace callcap {
 namespace {
@@ -111,6 +113,23 @@ std::set<std::string> list_undecided_nodes(const Call& call, const pb::Manifest&
       nodes.insert(outages.node);
   }
   return nodes;
+}
+
+void add_unread_tls_gaps(const Call& call, pb::Manifest& manifest) {
+  std::map<std::pair<std::string, std::string>, RangeSet> ranges;  // By node and message.
+  for (const pb::Record* record : call.get_records(pb::Record::kGap)) {
+    const pb::GapRecord& gap = record->gap();
+    if (gap.reason() == kUnreadTlsReason)
+      ranges[{record->node(), gap.message()}].add_range(
+          {gap.range().start(), manifest.end() + kTailDuration});
+  }
+  std::vector<pb::ManifestGap> gaps;
+  for (const auto& [key, times] : ranges) {
+    const auto& [node, message] = key;
+    append_gaps(gaps, node, times - get_gap_ranges(manifest, node),
+                get_gap_reason_name(GapReason::kEncrypted), message);
+  }
+  for (pb::ManifestGap& gap : gaps) *manifest.add_possible_gaps() = std::move(gap);
 }
 
 std::vector<pb::ManifestGap> find_possible_gaps(const Call& call, const CallEnd& end,

@@ -17,6 +17,9 @@ RangeSet find_unanswered_times(const CoverageHistory& history);
 std::set<std::string> list_undecided_nodes(const Call& call, const pb::Manifest& manifest,
                                            const CoverageTable& coverage, Timestamp now);
 
+// Adds the possible gaps that the records of a sealed call state. Needs the end and the gaps of `manifest`.
+void add_unread_tls_gaps(const Call& call, pb::Manifest& manifest);
+
 // In order of start. Omits the outages that the gaps of `manifest` contain. `coverage` has the call's nodes,
 // and at least the sniffers with an outage in the window.
 std::vector<pb::ManifestGap> find_possible_gaps(const Call& call, const CallEnd& end,

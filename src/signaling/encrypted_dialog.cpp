@@ -1,5 +1,6 @@
 #include "signaling/encrypted_dialog.h"
 
+#include "records/unread_tls.h"
 #include "signaling/dialogs.h"
 #include "signaling/leg_lifetime.h"
 #include "signaling/leg_records.h"
@@ -27,7 +28,34 @@ bool may_have_encrypted_attempt(const TrackerState& state, const Leg& leg) {
   return dialog.has_record_before_delete || dialog.delete_time > find_failure_time(leg) + kForwardingWindow;
 }
 
+Timestamp get_setup_end(const Leg& leg) {
+  return leg.get_answer_time() != 0 ? leg.get_answer_time()
+         : leg.get_end() != 0       ? leg.get_end()
+                                    : kMaxTimestamp;
+}
+
+void check_setup(TrackerState& state, Leg& leg) {
+  if (get_setup_end(leg) == kMaxTimestamp || std::exchange(leg.encrypted_dialog.is_setup_checked, true))
+    return;
+  if (state.unreadable.has_sent_sip_since(leg.start))
+    report_possible_attempt(state, leg, {leg.start, state.now + 1});
+  const auto is_verified = [](const auto& entry) { return entry.second.is_verified; };
+  if (leg.copy_evidence.has_copy && !std::ranges::all_of(state.hep_coverage, is_verified)) {
+    publish_gap(state, leg, {leg.call_start, state.now + 1}, kUnreadTlsReason,
+                "HEP may have omitted messages of a hop whose TLS records are not captured: name its port in "
+                "sip-tls-port");
+  }
+}
+
 }  // namespace
+
+void report_possible_attempt(TrackerState& state, const Leg& leg, const TimeRange& range) {
+  const bool is_forwarder = leg.is_transit || leg.is_originated;
+  if (is_forwarder && range.overlaps({leg.start, get_setup_end(leg)})) {
+    publish_gap(state, leg, {leg.start, state.now + 1}, kUnreadTlsReason,
+                "TLS records that were neither decrypted nor copied may be a parallel attempt");
+  }
+}
 
 void add_sent_relay_command(TrackerState& state, Leg& session, RelayOperation operation) {
   // A node that masks the Call-ID has its SIP in the parent.
@@ -71,6 +99,7 @@ void update_encrypted_dialog(TrackerState& state, Leg& leg) {
     if (leg.get_end() == 0 && leg.get_answer_time() == 0) update_end(state, leg);
     is_outcome_unknown =
         has_unanswered_encrypted_caller(state, leg) && may_have_encrypted_attempt(state, leg);
+    check_setup(state, leg);
   } else if (leg.encrypted_dialog.has_first_offer && leg.parents.empty() && leg.children.empty() &&
              std::max(state.signaling_loss_end, state.options.state_start) < leg.start) {
     // The INVITE that follows the offer would have been captured in plain text.

@@ -266,9 +266,11 @@ struct EncryptedDialog {
   bool has_first_offer = false;           // This node began the leg with an offer command.
   bool has_record_before_delete = false;  // It sent a TLS record between the last failure and `delete_time`.
   bool is_outcome_unknown = false;
+  bool is_setup_checked = false;  // For possible gaps.
 
   void serialize(auto& archive) {
-    archive(answer_time, delete_time, has_first_offer, has_record_before_delete, is_outcome_unknown);
+    archive(answer_time, delete_time, has_first_offer, has_record_before_delete, is_outcome_unknown,
+            is_setup_checked);
   }
 };
 

@@ -248,8 +248,11 @@ void publish_open_gap(TrackerState& state, const Leg& leg, OpenGap& gap) {
   if (is_disproved(state, leg, gap.kind)) return;
   if (gap.can_be_disproved() && gap.key == 0)
     gap.key = state.make_key(state.options.node, leg.id, gap.kind, state.now);
-  const Duration tail = has_unknown_end(leg) ? kAnsweredLegTimeout : kTransactionTimeout;
-  const TimeRange range = {gap.start, leg.get_end() == 0 ? state.now : leg.get_end() + tail};
+  // The copies that would disprove the gap can stall for any time.
+  const bool awaits_copies = gap.can_be_disproved() && !state.hep_coverage.empty();
+  const Duration tail = has_unknown_end(leg) || awaits_copies ? kAnsweredLegTimeout : kTransactionTimeout;
+  const Timestamp end = leg.has_sip || !awaits_copies ? leg.get_end() : leg.encrypted_dialog.delete_time;
+  const TimeRange range = {gap.start, end == 0 ? state.now : end + tail};
   const GapDescription description = describe_gap(gap.kind);
   pb::GapRecord& record =
       add_gap_record(state, leg, range, get_gap_reason_name(description.reason), description.message);

@@ -29,8 +29,11 @@ uint64_t make_receiver_key(const TrackerState& state, HostId host) {
 void publish_own_gap(TrackerState& state, Leg& leg, Timestamp call_start, std::string_view message) {
   leg.has_link_gap = true;
   publish_gap(state, leg, {call_start - kSecond, state.now + 1}, kUnlinkedLegReason, message);
-  if (leg.admission != Admission::kShed)
-    state.output.records.back().mutable_gap()->set_key(make_candidate_gap_key(state, leg));
+  if (leg.admission == Admission::kShed) return;
+  pb::GapRecord& gap = *state.output.records.back().mutable_gap();
+  gap.set_key(make_candidate_gap_key(state, leg));
+  // The copies of the parent's messages can stall for any time.
+  gap.set_is_open(!state.hep_coverage.empty());
 }
 
 // Gives a gap to `leg` if another node had its source address while a parent could ring.

@@ -122,6 +122,20 @@ bool holds_media_port(const TrackerState& state, const Leg& leg, const Leg& othe
          (leg.start_delay == 0 && state.last_copy_time > other.start && !names_unknown_parent(other));
 }
 
+// True if another leg with `key` and without a parent began between `start` and `child`. A fast clock can
+// give the INVITE of its parent the time of `child`.
+bool has_earlier_orphan(const TrackerState& state, const Leg& child, const LinkKey& key, Timestamp start) {
+  const auto is_earlier = [&](const Leg* other) {
+    return other->ancestry.depth == 0 &&
+           TimeRange{start, child.start - kForwardingWindow}.contains(other->start);
+  };
+  return std::ranges::any_of(std::array{&state.legs.get_link_index(), &state.legs.get_expired_link_index()},
+                             [&](const LegIndex* index) {
+                               return std::ranges::any_of(index->find_legs(make_orphan_key(key.key)),
+                                                          is_earlier);
+                             });
+}
+
 linking::Candidate describe_candidate(const TrackerState& state, const Leg& child, const Leg& parent,
                                       const LinkKey& key) {
   linking::CandidateFacts facts{find_basis(state, key, parent), compare_numbers(state, child, parent)};
@@ -473,8 +487,10 @@ bool awaits_late_copies(const TrackerState& state, const Leg& child, const Leg& 
   const bool follows_copy =
       follows_time(invite_time.latest) && std::ranges::none_of(parent.unproved_children, is_earlier_child);
   // Of several calls with the Call-ID, only a matching start selects one whose times prove nothing.
-  if (parent.has_late_copy && (is_reused || follows_copy))
-    return !follows_copy && (follows_time(invite_time.latest) || !follows_time(invite_time.timestamp));
+  if (parent.has_late_copy && (is_reused || follows_copy)) {
+    return !follows_copy && (follows_time(invite_time.latest) || !follows_time(invite_time.timestamp) ||
+                             has_earlier_orphan(state, child, key, invite_time.earliest));
+  }
   // If another call turns out to have the Call-ID, shed_overlapping_calls undoes the link.
   if (state.has_all_copies(child.start) || (!is_reused && state.now >= child.start + kAssumedHepDelay))
     return false;

@@ -2,6 +2,7 @@
 
 #include "base/range_algebra.h"
 #include "records/gap_reason.h"
+#include "signaling/encrypted_dialog.h"
 #include "signaling/leg_records.h"
 
 namespace callcap::signaling {
@@ -9,6 +10,7 @@ namespace callcap::signaling {
 void SharedGaps::add_hop_gap(Cause cause, const HostPair& hosts, const TimeRange& range) {
   const Hop hop = state_.resolve_hop({hosts.source}, {hosts.destination}, Direction::kIngress);
   extend_range(make_key(cause, hop.source.host, hop.destination.host), range);
+  if (cause == Cause::kMissingCopy) missing_copy_range_ = enclose_ranges(missing_copy_range_, range);
 }
 
 void SharedGaps::add_call_id_gap(std::string_view call_id, const TimeRange& range) {
@@ -32,6 +34,7 @@ void SharedGaps::publish_gaps(Timestamp time) {
     };
     publish_range(make_call_id_key(leg->id.call_id_hash), GapReason::kAmbiguous,
                   "a message without tags matches several calls with one Call-ID");
+    report_possible_attempt(state_, *leg, missing_copy_range_);
     for (const Attempt& attempt : leg->get_attempts()) {
       publish_range(make_key(Cause::kOverflow, attempt.source_host, attempt.destination_host),
                     GapReason::kLimitExceeded,
@@ -43,6 +46,7 @@ void SharedGaps::publish_gaps(Timestamp time) {
     }
   }
   ranges_.clear();
+  missing_copy_range_ = {};
   first_time_ = kMaxTimestamp;
 }
 

@@ -23,7 +23,7 @@ class SharedGaps {
   // Publishes all gaps if one of them was added before `time`. That reads every leg.
   void publish_gaps(Timestamp time);
 
-  void serialize(auto& archive) { archive(ranges_, first_time_); }
+  void serialize(auto& archive) { archive(ranges_, missing_copy_range_, first_time_); }
 
  private:
   uint64_t make_key(Cause cause, uint64_t first, uint64_t second) const {
@@ -34,6 +34,7 @@ class SharedGaps {
 
   TrackerState& state_;
   std::map<uint64_t, TimeRange> ranges_;
+  TimeRange missing_copy_range_;          // On any hop.
   Timestamp first_time_ = kMaxTimestamp;  // When the first of `ranges_` was added.
 };
 

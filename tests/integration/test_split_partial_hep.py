@@ -104,3 +104,35 @@ def test_transaction_without_any_copy_gives_a_gap(tmp_path: Path) -> None:
         dialog.send_message(2, "INFO", status, number=2)
     dialog.send_bye(3)
     assert list_gap_reasons(capture, tmp_path) == [{"encrypted"}]
+
+
+def list_possible_gaps(capture: LabelledCapture, directory: Path) -> list[list[tuple[str, str]]]:
+    """Asserts that no call has a gap."""
+    capture.write_case(directory, allow_gaps=True)
+    manifests = split_manifests(directory / "input", directory / "calls")
+    assert not any(manifest["gaps"] for manifest in manifests)
+    return [[(gap["node"], gap["reason"]) for gap in manifest["possible_gaps"]] for manifest in manifests]
+
+
+@pytest.mark.parametrize("tls_port", [5061, 5081])
+def test_copies_of_a_port_whose_records_are_not_read_may_be_incomplete(tls_port: int, tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    dialog = Dialog(capture, "a", CALLER, SERVER, hep_delay=0, has_tls_records=True, tls_port=tls_port)
+    dialog.send_invite(0, (CALLER, 4000))
+    dialog.send_answer(1, (SERVER, 6000))
+    dialog.send_bye(3)
+    assert list_possible_gaps(capture, tmp_path) == [[("server", "encrypted")] * (tls_port != 5061)]
+
+
+@pytest.mark.parametrize("uses_hep", [False, True])
+@pytest.mark.parametrize(("start", "is_in_setup"), [(0.02, True), (3, False)])
+def test_unread_records_during_the_setup_may_be_a_parallel_attempt(start: float, is_in_setup: bool,
+                                                                   uses_hep: bool, tmp_path: Path) -> None:
+    capture, names = LabelledCapture(), ("call-1", "caller-tag", "callee-tag")
+    incoming = Dialog(capture, "a", CALLER, SERVER, *names, hep_delay=0 if uses_hep else None,
+                      has_tls_records=True)
+    send_call(incoming, Dialog(capture, "a", SERVER, CALLEE, *names, previous_hop=incoming))
+    attempt = Dialog(capture, "a", SERVER, "198.19.0.4", *names, uses_tls=True, has_tls_records=True)
+    attempt.send_invite(start, (CALLER, 4002))
+    attempt.send_message(start + 0.5, "INVITE", 486)
+    assert list_possible_gaps(capture, tmp_path) == [[("server", "encrypted")] * is_in_setup]
