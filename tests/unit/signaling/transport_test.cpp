@@ -199,8 +199,9 @@ TEST_F(TransportTest, TlsRecordGivesAGapOnlyToCallsThatLackASideAtThatTime) {
   send_response(rejected, 486);
   for (const TestDialog& dialog : {answered, rejected, originated})
     EXPECT_THAT(get_gap_reasons("proxy", dialog), ElementsAre("encrypted")) << dialog.call_id;
-  for (const TestDialog& dialog : {earlier, incoming})
-    EXPECT_THAT(get_gap_reasons("proxy", dialog), IsEmpty()) << dialog.call_id;
+  EXPECT_THAT(get_gap_reasons("proxy", earlier), IsEmpty());
+  // It is only a possible gap.
+  EXPECT_THAT(get_gap_reasons("proxy", incoming), ElementsAre("unread_tls"));
 }
 
 TEST_F(TransportTest, TlsRecordGivesNoGapOnANodeWithHep) {
