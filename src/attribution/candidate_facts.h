@@ -18,6 +18,8 @@ class CandidateInspector {
   // True if the range is short-lived audio beside other audio from the same port, which a relay outside the
   // cluster can have forwarded from an earlier call.
   bool can_be_forwarded_stale_sender() const;
+  // True if the call's RTP in the range's direction stopped at its end, and the range follows after a pause.
+  bool follows_pause_at_end() const;
   // Returns the time from which an older sender can be the call's own party, or kMaxTimestamp.
   Timestamp get_takeover_time() const;
 
@@ -35,7 +37,7 @@ class CandidateInspector {
   Timestamp find_earliest_sender_start() const;
   bool can_have_previous_call() const;
   Duration get_packet_interval() const;
-  bool has_stream_that_ended_with_call() const;
+  bool has_stream_that_ended_with_call(Duration min_pause) const;
   const StreamHistory* find_competing_stream(bool is_source, bool includes_same_flow) const;
   bool runs_at_negotiation() const;
   bool starts_at_announcement() const;
