@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "base/decryption_failure.h"
+#include "base/recording_selectors.h"
 #include "base/status.h"
 #include "base/table_use.h"
 #include "base/topology.h"
@@ -12,6 +13,7 @@
 #include "protocol/turn.h"
 #include "signaling/link_options.h"
 #include "signaling/media_bridge.h"
+#include "signaling/skipped_message.h"
 #include "signaling/tracker_output.h"
 #include "sip_input/hep_coverage.h"
 #include "sip_input/sip_input_options.h"
@@ -89,6 +91,10 @@ class Tracker {
   // that is not signaling or an ICMP message that quotes none: the caller then treats it as media.
   bool add_packet(const Observation& observation, const DecodedPacket& packet, uint16_t link_type,
                   uint16_t tie_rank);
+  // Returns what add_packet would keep of `packet`, if that is one message of a call that is refused early.
+  // The caller then passes on the result instead of the packet, unless it has no effect.
+  std::optional<SkippedMessage> examine_datagram(const Observation& observation, const DecodedPacket& packet);
+  void add_skipped_message(const SkippedMessage& message);
   // Notes TURN allocations and data. Call it for every packet that is not known to be RTP.
   void add_turn_packet(const DecodedPacket& packet);
   // Notes a packet of a tunnel between `hosts` that cannot be entered. Returns false if it has no effect.
@@ -111,10 +117,16 @@ class Tracker {
   Timestamp find_dialog_end(const LegId& leg, Timestamp time) const;
   // Returns the other nodes that own or owned a media address of `leg`.
   std::vector<std::string> list_media_nodes(const LegId& leg);
+  // See Engine::set_selector_filter.
+  void set_selector_filter(SelectorFilter filter);
+  // Returns null if no recording rule can apply to `leg`. `get_watermark` returns the time until which a node
+  // has sent all its items.
+  std::shared_ptr<const RecordingEvidence> get_recording_evidence(
+      const LegId& leg, const std::function<Timestamp(const std::string&)>& get_watermark) const;
   // See Engine::report_isolation.
   void report_isolation();
   // See Engine::set_admission.
-  void set_admission(double level, uint64_t call_limit, std::string_view reason);
+  void set_admission(double level, uint64_t call_limit, std::string_view reason, bool refuses_early = false);
   // Runs the timers. Call it every 100 ms, and at the same times in a replay.
   void advance_time(Timestamp time);
   // As of the latest advance_time.
