@@ -511,6 +511,7 @@ void Attributor::split_range(Stream& stream, Timestamp time) {
                           .origins = range.origins,
                           .numbering_sources = range.numbering_sources,
                           .has_lost_evidence = range.has_lost_evidence && !range.verdict.is_attributed(),
+                          .is_reported = range.is_reported,
                           .released = intersect_ranges(range.released, {time, kMaxTimestamp})};
     stream.ranges[index].released = intersect_ranges(range.released, {0, time});
     stream.ranges.insert(stream.ranges.begin() + index + 1, std::move(remainder));
@@ -722,6 +723,8 @@ void Attributor::set_verdict(Stream& stream, size_t range_index, Evaluation& eva
     if (verdict.evidence == Evidence::kUpstream)
       verdict.refine_call(localize_call(verdict.get_call(), evaluation.matches));
     verdict.refine_call(state_.bindings.select_media_leg(verdict.get_call()));
+    // The record of a range that was split later has the packets of both parts.
+    range.is_reported &= range_index > 0 && verdict.has_same_owner(stream.ranges[range_index - 1].verdict);
   }
 
   report_released_packets(stream, range_index, verdict);

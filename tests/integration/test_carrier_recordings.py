@@ -18,9 +18,8 @@ ARCHIVE_DIRECTORY = Path(__file__).parents[1] / "carrier/recordings"
     ("last-report-to-reused-port", set()),
     ("relay-forwards-foreign-stun", set()),
     ("relay-rewrites-report-from-undisclosed-port", set()),
-    ("relay-reports-from-undisclosed-port", {"in_gap/icmp-early-ambiguous", "in_gap/rtcp-early-ambiguous"}),
-    ("relay-loses-session-and-reuses-port",
-     {"in_gap/rtcp-answered-ambiguous", "in_gap/rtp-answered-ambiguous"}),
+    ("relay-reports-from-undisclosed-port", set()),
+    ("relay-loses-session-and-reuses-port", {"in_gap/rtp-answered-ambiguous"}),
 ])
 def test_recording_has_no_wrong_answer(name: str, expected_kinds: set[str], tmp_path: Path) -> None:
     run_command("tar", "-xf", ARCHIVE_DIRECTORY / f"{name}.tar.zst", "-C", tmp_path, "--strip-components=1")

@@ -204,6 +204,12 @@ def test_turn_recording_has_a_gap_on_the_client(tmp_path):
         assert parse_time_us(gap["start"]) <= packet.time + GAP_TOLERANCE_US <= parse_time_us(gap["end"])
 
 
+@EXPECTED_FAILURE
+def test_turn_recording_has_the_media_of_the_client(tmp_path):
+    [manifest] = split_manifests(RECORDING_DIRECTORY / "turn-media-missing", tmp_path)
+    assert manifest["packet_count"] == 1243 + 624
+
+
 @pytest.mark.parametrize(("recording", "expected_kinds"), [
     ("mid-call-one-way-audio", {"one_way_audio"}),
     ("mirror-port-false-no-audio", set()),

@@ -7,6 +7,8 @@ import labelled_capture
 import pytest
 from labelled_capture import CALLEE, CALLER, RELAY, SERVER, Dialog, LabelledCapture
 from test_split_cases import EXPECTED_FAILURE
+from test_split_ice import BINDING_REQUEST
+from test_split_indirect_media import encode_stun
 
 
 def encode_receiver_report(ssrc: int, time: float) -> bytes:
@@ -105,3 +107,27 @@ def test_spiral_between_two_hosts_moves_its_ports(form: str, is_from_callee: boo
             hop.send_message(5.11 + index / 100, "ACK", 0, offer if form == "late_offer" else None, **options)
     capture.send_audio("a", 5.2, 10, *second)
     capture.assert_dumps(tmp_path)
+
+
+def send_answered_call(capture: LabelledCapture) -> None:
+    dialog = Dialog(capture, "call", CALLER, SERVER)
+    dialog.send_invite(0, (CALLER, 4000))
+    dialog.send_answer(1, (SERVER, 6000))
+    capture.send_audio("call", 1.1, 8, (CALLER, 4000), (SERVER, 6000))
+    dialog.send_bye(8)
+
+
+@pytest.mark.parametrize("allow_gaps", [True, pytest.param(False, marks=EXPECTED_FAILURE)])
+def test_first_rtcp_with_its_own_ssrc_follows_the_call(allow_gaps: bool, tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    send_answered_call(capture)
+    capture.send_udp("call", 9.5, (SERVER, 6001), (CALLER, 4001), encode_receiver_report(7, 9.5))
+    capture.assert_dumps(tmp_path, allow_gaps)
+
+
+@pytest.mark.parametrize("allow_gaps", [True, pytest.param(False, marks=EXPECTED_FAILURE)])
+def test_stun_goes_to_a_host_that_is_no_party(allow_gaps: bool, tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    send_answered_call(capture)
+    capture.send_udp("call", 5, (SERVER, 6000), (CALLEE, 3478), encode_stun(BINDING_REQUEST))
+    capture.assert_dumps(tmp_path, allow_gaps)

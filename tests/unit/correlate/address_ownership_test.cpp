@@ -64,22 +64,31 @@ INSTANTIATE_TEST_SUITE_P(
                                          Membership::kAlwaysShared),
                        ::testing::Values(20.4, 40.0), ::testing::Bool()));
 
-TEST(AddressOwnership, NewOwnerKeepsItsMediaDuringALongPartitionOfTheProxy) {
+CallResult move_address_in_partition_of_proxy(double partition_end) {
   Fabric fabric;
   Call call = make_call(1);
   call.callee.address = *parse_ip_address(kCarrier);
   for (const std::string_view node : {kProxy, kOtherRelay})
-    fabric.get_node(node).partition = {get_time(5), get_time(100)};
+    fabric.get_node(node).partition = {get_time(5), get_time(partition_end)};
   fabric.start_call(1, call);
   send_media(fabric, 1.32, 10, call, 100);
   fabric.locate_address(kRelay, kOtherRelay);
   send_media(fabric, 10, 30, call, 100);
   fabric.end_call(30, call);
-  fabric.run_until(155);
+  fabric.run_until(partition_end + 55);
+  return fabric.check_call(call);
+}
 
-  const CallResult result = fabric.check_call(call);
+TEST(AddressOwnership, NewOwnerKeepsItsMediaDuringALongPartitionOfTheProxy) {
+  const CallResult result = move_address_in_partition_of_proxy(100);
   EXPECT_EQ(result.foreign_count, 0);
   EXPECT_EQ(result.withheld_count + result.lost_count, 0);
+}
+
+TEST(AddressOwnership, KnownIssueNewOwnerLacksItsMediaAfterAPartitionOfTenMinutes) {
+  const CallResult result = move_address_in_partition_of_proxy(600);
+  EXPECT_EQ(result.foreign_count, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.withheld_count + result.lost_count, 0), "withheld_count");
 }
 
 // The call ends 70 s before the proxy learns of the new owner.

@@ -67,5 +67,23 @@ TEST(Partition, UnrelatedRtpIsNotStoredWhileEverySiteIsReachable) {
   EXPECT_EQ(fabric.get_node(kRelay).engine->get_statistics().active_stream_count, 0);
 }
 
+TEST(Partition, LateBindingThatSplitsAReportedRangeDoesNotCountItsPacketsAgain) {
+  Fabric fabric;
+  Call call = make_call(2);
+  Call next = make_call(3);
+  next.callee.address = call.callee.address = *parse_ip_address(kCarrier);
+  next.access = call.access;
+  fabric.start_call(1, call);
+  fabric.send_rtp(2, 14, {{call.caller, call.access}}, 200, call.id);
+  fabric.end_call(11, call);
+  fabric.send_call(12, 20, next, 300);
+  fabric.get_node(kProxy).partition = {get_time(8), get_time(50)};
+  fabric.run_until(150);
+  uint64_t packet_count = 0;
+  for (const pb::Record& record : fabric.get_records(call, kRelay, pb::Record::kStream))
+    packet_count += record.stream().packet_count();
+  EXPECT_EQ(packet_count, 600);
+}
+
 }  // namespace
 }  // namespace callcap::testing
