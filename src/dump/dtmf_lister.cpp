@@ -128,7 +128,7 @@ bool is_sent_by_caller(const pb::Manifest& manifest, const SipMessage& request) 
 DtmfLister::DtmfLister(const pb::Manifest& manifest)
     : manifest_(manifest),
       merger_(manifest, /*signaling_only=*/false, [this](const MergedPacket& packet) { add_packet(packet); }),
-      context_([this](Timestamp time, std::string_view text) { add_message(time, text); }),
+      context_(manifest, [this](Timestamp time, std::string_view text) { add_message(time, text); }),
       hop_finder_(manifest) {}
 
 StatusOr<nlohmann::ordered_json> DtmfLister::finish_list() {

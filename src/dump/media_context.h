@@ -16,7 +16,8 @@ class MediaContext : private MessageSink {
  public:
   using MessageObserver = std::function<void(Timestamp time, std::string_view message)>;
 
-  explicit MediaContext(MessageObserver observer = {}) : observer_(std::move(observer)) {}
+  explicit MediaContext(const pb::Manifest& manifest, MessageObserver observer = {})
+      : observer_(std::move(observer)), unauthenticated_srtp_(manifest) {}
 
   // Takes the packets of the signaling tracks, in order of time.
   void add_signaling_packet(const MergedPacket& packet);

@@ -39,6 +39,7 @@ size_t get_held_size(size_t sample_count) {
 WavWriter::WavWriter(const pb::Manifest& manifest, const AudioSelection& selection, DumpWriter::Sink sink)
     : sink_(std::move(sink)),
       merger_(manifest, /*signaling_only=*/false, [this](const MergedPacket& packet) { add_packet(packet); }),
+      context_(manifest),
       hop_finder_(manifest),
       channel_count_(selection.channel_count),
       lane_count_(channel_count_) {

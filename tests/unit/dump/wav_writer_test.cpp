@@ -352,7 +352,7 @@ class WavKeyParameterTest : public WavWriterTest {
  protected:
   // Sends 2 s across a rollover of the sequence number. `mki_and_tag` replaces the tag, which `{}` stands
   // for.
-  void send_audio(const std::string& mki_and_tag) {
+  void send_audio(const std::string& mki_and_tag, Duration start = 10) {
     pb::MediaHop& hop = add_hop(1, 2, "callee_to_caller", 0, 2 * kSecond);
     hop.set_is_encrypted(true);
     hop.set_has_srtp_keys(true);
@@ -361,7 +361,7 @@ class WavKeyParameterTest : public WavWriterTest {
       const size_t size = packet.size();
       traffic::SrtpSender(std::string(30, 0)).protect_packet(65'500 + index, packet);
       packet = packet.substr(0, size) + fmt::format(fmt::runtime(mki_and_tag), packet.substr(size));
-      call.send_packet(1, 2, 10 + index * 20 * kMillisecond, packet, 0);
+      call.send_packet(1, 2, start + index * 20 * kMillisecond, packet, 0);
     }
   }
 
@@ -390,6 +390,25 @@ TEST_F(WavKeyParameterTest, PlaysSrtpWithoutATagWithTheSendersKey) {
   send_sdp(1, "AES_CM_128_NULL_AUTH" + key_);
   send_sdp(2, "AES_CM_128_HMAC_SHA1_80" + other_key_ + " UNAUTHENTICATED_SRTP");
   send_audio("");
+  write_file(0);
+  EXPECT_EQ(count_samples(15996, 1), 16000);
+}
+
+TEST_F(WavKeyParameterTest, AnswerSelectsOneOfSeveralKeysWithoutATag) {
+  send_sdp(1, "AES_CM_128_HMAC_SHA1_80" + other_key_ + "\r\na=crypto:2 AES_CM_128_NULL_AUTH" + other_key_ +
+                  "\r\na=crypto:3 AES_CM_128_NULL_AUTH" + other_key_ + "|65:1;" + key_.substr(1) + "|66:1");
+  send_sdp(2, "UNKNOWN\r\na=crypto:3 AES_CM_128_NULL_AUTH" + other_key_);
+  send_audio("B");
+  write_file(0);
+  EXPECT_EQ(count_samples(15996, 1), 16000);
+}
+
+TEST_F(WavKeyParameterTest, PlaysSrtpWithoutATagBetweenPartiesBehindNats) {
+  send_sdp(11, "AES_CM_128_NULL_AUTH" + key_);
+  send_sdp(12, "AES_CM_128_NULL_AUTH" + other_key_);
+  send_audio("", /*start=*/20);
+  call.manifest.mutable_media_path(0)->set_sdp_address(make_endpoint(11, 5011));
+  add_hop(2, 1, "caller_to_callee", 0, 2 * kSecond).set_sdp_address(make_endpoint(12, 5012));
   write_file(0);
   EXPECT_EQ(count_samples(15996, 1), 16000);
 }
