@@ -64,6 +64,8 @@ void add_sent_relay_command(TrackerState& state, Leg& session, RelayOperation op
   Leg& leg = parent && !session.encrypted_dialog.is_outcome_unknown ? *parent : session;
   EncryptedDialog& dialog = leg.encrypted_dialog;
   if (leg.start == state.now && leg.is_started_by_offer) dialog = {.has_first_offer = true};
+  if (session.encrypted_dialog.first_offer_time == 0 && operation == RelayOperation::kOffer)
+    session.encrypted_dialog.first_offer_time = state.now;
   if (leg.has_sip ? !has_unanswered_encrypted_caller(state, leg) : !dialog.has_first_offer) return;
 
   const bool follows_plain_response =

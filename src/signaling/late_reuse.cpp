@@ -62,7 +62,8 @@ size_t find_first_session(const Leg& leg, size_t index, const SendTime& copy_tim
 // SDP, or the INVITE of a child. Its end is 0 if there is none.
 TimeRange find_setup_times(const TrackerState& state, const Leg& leg) {
   const size_t index = find_first_session(leg, leg.previous_calls.size(), leg.first_copy_time);
-  TimeRange times = {leg.relay_sdp_time == 0 ? kMaxTimestamp : leg.start, leg.relay_sdp_time};
+  const Timestamp first_time = std::max(leg.start, leg.encrypted_dialog.first_offer_time);
+  TimeRange times = {leg.relay_sdp_time == 0 ? kMaxTimestamp : first_time, leg.relay_sdp_time};
   if (index < leg.previous_calls.size())
     times = {leg.previous_calls[index].range.start,
              std::max(times.end, leg.previous_calls.back().range.start)};

@@ -264,14 +264,15 @@ struct LegParties {
 struct EncryptedDialog {
   Timestamp answer_time = 0;  // Of the first answer that no SIP in plain text explains.
   Timestamp delete_time = 0;
+  Timestamp first_offer_time = 0;
   bool has_first_offer = false;           // This node began the leg with an offer command.
   bool has_record_before_delete = false;  // It sent a TLS record between the last failure and `delete_time`.
   bool is_outcome_unknown = false;
   bool is_setup_checked = false;  // For possible gaps.
 
   void serialize(auto& archive) {
-    archive(answer_time, delete_time, has_first_offer, has_record_before_delete, is_outcome_unknown,
-            is_setup_checked);
+    archive(answer_time, delete_time, first_offer_time, has_first_offer, has_record_before_delete,
+            is_outcome_unknown, is_setup_checked);
   }
 };
 

@@ -201,6 +201,15 @@ def test_retries_with_new_from_tags_are_one_call_at_a_b2bua(delay: float, tmp_pa
     assert get_gap_reasons(manifest) == ({"late_copy"} if delay > ON_TIME_SECONDS else set())
 
 
+def test_later_call_within_the_delay_of_a_challenge_is_no_retry(tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    for call, start, status in ("a", 0, 401), ("b", 10, 486):
+        dialog = Dialog(capture, call, CALLER, SERVER, "constant-id", hep_delay=20)
+        dialog.send_invite(start, (CALLER, 4000))
+        dialog.send_message(start + 0.1, "INVITE", status)
+    capture.assert_late_dumps(tmp_path, 2)
+
+
 def send_gateway_call(dialog: Dialog, start: float, caller_port: int, gateway_port: int,
                       media_host: str = SERVER) -> None:
     media = (CALLER, caller_port), (media_host, gateway_port)

@@ -223,7 +223,7 @@ def test_silent_call_gets_no_media_that_a_hidden_delay_moves(seed: int, has_tls_
 
 
 @pytest.mark.parametrize("seed", [100286, 100338, 100467, 101437, 101721, 105302,
-                                  102928, 103167, 103210, 103342, 109607, 109951, 110016, 110875])
+                                  102928, 103167, 103210, 103342, 109607, 109951, 110016, 110875, 111462])
 def test_seed_of_a_sweep_has_no_foreign_packet_and_no_silent_loss(seed: int, tmp_path: Path) -> None:
     assert not check_scenario(make_sweep_scenario(seed), tmp_path).violations, make_sweep_scenario(seed)
 
