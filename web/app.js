@@ -6,6 +6,7 @@ import {renderHealthPage} from './health_page.js';
 import {renderMaintenancePage} from './maintenance_page.js';
 import {renderSearchPage} from './search_page.js';
 import {renderSignInPage} from './sign_in_page.js';
+import {renderStatisticsPage} from './statistics_page.js';
 import {getToken, removeToken, shareToken} from './token.js';
 
 const main = /** @type {HTMLElement} */ (document.querySelector('main'));
@@ -29,6 +30,7 @@ async function renderRoute() {
     if ((page === 'calls' || page === 'provisional') && argument) {
       return await renderCallPage(decodeArgument(argument), page === 'provisional', showRoute);
     }
+    if (page === 'statistics') return await renderStatisticsPage(new URLSearchParams(argument), navigateTo);
     if (page === 'health') return await renderHealthPage(argument === 'all');
     if (page === 'maintenance') return await renderMaintenancePage();
     return await renderSearchPage(new URLSearchParams(argument), navigateTo);

@@ -1,8 +1,9 @@
 import {createObjectUrl, describeActionError, getCallPath, requestResource, saveFile} from './api.js';
 import {getPageSignal, getSignInSignal} from './cancellation.js';
-import {createActionButton, createCard, createHtml, createTable} from './dom.js';
+import {createActionButton, createCard, createHtml, createTable, showError} from './dom.js';
 import {getDumpName} from './dump_file.js';
 import {formatName, getSecondsBetween} from './format.js';
+import {createQualityCard} from './quality_plot.js';
 
 const CHANGED_CALL_MESSAGE = 'The call has changed since this page was loaded. Reload the page.';
 
@@ -69,8 +70,11 @@ export class CallActions {
     return button;
   }
 
-  /** @param {number} [hopNumber] Both parties if absent. */
-  async playAudio(hopNumber) {
+  /**
+   * @param {number} [hopNumber] Both parties if absent.
+   * @param {number} [time] At which to start, in Unix milliseconds.
+   */
+  async playAudio(hopNumber, time = 0) {
     const playNumber = ++this.playCount;
     const request = this.requestRevision(`wav?hop=${hopNumber ?? ''}`);
     await Promise.allSettled([request]);
@@ -82,9 +86,11 @@ export class CallActions {
       throw new Error(CHANGED_CALL_MESSAGE);
     }
     const url = createObjectUrl(body);
+    const audio = createHtml('audio', {src: url, controls: true, autoplay: true});
+    audio.currentTime = Math.max(0, time - Date.parse(headers.get('Callcap-Start') ?? '') || 0) / 1000;
     this.playerOutput.replaceChildren(createHtml('div', {class: 'card player'},
       createHtml('span', {}, hopNumber ? `Hop ${hopNumber}` : 'As spoken: caller left, callee right'),
-      createHtml('audio', {src: url, controls: true, autoplay: true}),
+      audio,
       createHtml('a', {href: url, download: `${this.manifest.id}.wav`}, 'Save WAV')));
   }
 
@@ -92,6 +98,13 @@ export class CallActions {
   createPlayButton(hopNumber) {
     return this.mayReadMedia && this.manifest.media_path.some((hop) => hop.is_playable) &&
       createActionButton(hopNumber ? 'Play' : 'Play audio', this.playerOutput, () => this.playAudio(hopNumber));
+  }
+
+  createQualityCard() {
+    return createQualityCard(this.manifest, this.mayReadMedia && ((hopNumber, time) => {
+      this.playerOutput.replaceChildren();
+      this.playAudio(hopNumber, time).catch((error) => showError(this.playerOutput, error));
+    }));
   }
 
   async listDtmfEvents() {

@@ -115,6 +115,7 @@ function createMediaCards(actions) {
         actions.mayReadMedia && explainUnplayableHops(manifest.media_path)] :
       createHtml('p', {class: 'empty'}, 'No node saw RTP of this call.')),
     !actions.isProvisional && createCard('Timeline', createTimeline(manifest)),
+    !actions.isProvisional && actions.createQualityCard(),
     manifest.gaps.length > 0 && createCard('Capture gaps', createGapTable(manifest.gaps)),
     manifest.possible_gaps.length > 0 && createCard('Possible gaps', createGapTable(manifest.possible_gaps)));
 }

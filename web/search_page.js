@@ -1,5 +1,6 @@
 import {createErrorNotice, createHtml} from './dom.js';
 import {FINDING_TITLES, TIME_ZONE, formatName} from './format.js';
+import {createQueryForm, createTextFields} from './query_form.js';
 import {SearchResultList, isWorstFirst} from './search_results.js';
 
 const TEXT_FIELDS = [
@@ -33,20 +34,11 @@ function createSearchForm(query, navigateTo) {
     createHtml('option', {value: kind, selected: kind === query.get('finding')}, formatName(kind)));
   // The day and times of a link from another zone keep their meaning.
   const zoneFields = (query.get('time_zone') || TIME_ZONE) === TIME_ZONE ? [] : [['time_zone', 'Time zone of the search', TIME_ZONE]];
-  const form = createHtml('form', {class: 'card search-form'},
-    [...TEXT_FIELDS, ...zoneFields].map(([name, label, placeholder]) => createHtml('label', {class: name}, label,
-      createHtml('input', {name, placeholder, value: query.get(name) ?? ''}))),
+  return createQueryForm('search', 'Search', navigateTo, createTextFields([...TEXT_FIELDS, ...zoneFields], query),
     createHtml('label', {}, 'Finding',
       createHtml('select', {name: 'finding'}, createHtml('option', {value: ''}, 'Any or none'), findingOptions)),
     createHtml('label', {}, 'Order', createHtml('select', {name: 'worst'}, createHtml('option', {value: ''}, 'Newest first'),
-      createHtml('option', {value: 'true', selected: isWorstFirst(query)}, 'Worst audio first'))),
-    createHtml('button', {class: 'primary'}, 'Search'));
-  form.addEventListener('submit', (event) => {
-    event.preventDefault();
-    const entries = [...new FormData(form)].map(([name, value]) => [name, String(value).trim()]);
-    navigateTo(`#/search?${new URLSearchParams(entries.filter(([, value]) => value))}`);
-  });
-  return form;
+      createHtml('option', {value: 'true', selected: isWorstFirst(query)}, 'Worst audio first'))));
 }
 
 /**

@@ -47,6 +47,26 @@ function makeNodeRows(manifest) {
   return [...barsByNode].map(([label, bars]) => ({label, bars}));
 }
 
+/**
+ * @param {HTMLElement} element
+ * @param {number} duration Of the whole track.
+ * @param {number} start
+ * @param {number} [end]
+ */
+export function positionElement(element, duration, start, end) {
+  element.style.left = `${100 * start / duration}%`;
+  if (end !== undefined) element.style.width = `${100 * (Math.min(end, duration) - start) / duration}%`;
+  return element;
+}
+
+/** @param {number} duration In seconds. */
+export function createTimeAxis(duration) {
+  const interval = TICK_INTERVALS.find((seconds) => duration / seconds <= MAX_TICK_COUNT) ?? duration / MAX_TICK_COUNT;
+  const ticks = Array.from({length: Math.round(duration / interval)}, (_, index) =>
+    positionElement(createHtml('span', {}, formatDuration(index * interval)), duration, index * interval));
+  return createHtml('div', {class: 'axis'}, ticks);
+}
+
 /** @param {Manifest} manifest */
 export function createTimeline(manifest) {
   const legRows = manifest.legs.map((leg, index) => makeLegRow(leg, index, manifest.end ?? manifest.start));
@@ -55,24 +75,15 @@ export function createTimeline(manifest) {
   // A gap can extend far beyond the call, so only its start must be visible.
   const duration = 1.02 * Math.max(0.5,
     ...allBars.map((bar) => getSecondsBetween(manifest.start, bar.className === 'gap' ? bar.start : bar.end)));
-  /** @type {(element: HTMLElement, start: number, end?: number) => HTMLElement} */
-  const positionElement = (element, start, end) => {
-    element.style.left = `${100 * start / duration}%`;
-    if (end !== undefined) element.style.width = `${100 * (Math.min(end, duration) - start) / duration}%`;
-    return element;
-  };
   /** @param {Bar} bar */
-  const drawBar = (bar) => positionElement(createHtml('span', {class: `bar ${bar.className}`, title: bar.title}),
+  const drawBar = (bar) => positionElement(createHtml('span', {class: `bar ${bar.className}`, title: bar.title}), duration,
     Math.max(0, getSecondsBetween(manifest.start, bar.start)), getSecondsBetween(manifest.start, bar.end));
 
-  const interval = TICK_INTERVALS.find((seconds) => duration / seconds <= MAX_TICK_COUNT) ?? duration / MAX_TICK_COUNT;
-  const ticks = Array.from({length: Math.round(duration / interval)}, (_, index) =>
-    positionElement(createHtml('span', {}, formatDuration(index * interval)), index * interval));
   const usedClasses = new Set(allBars.flatMap((bar) => bar.className.split(' ')));
   return createHtml('div', {class: 'timeline'},
     rows.flatMap((row) =>
       [createHtml('span', {}, row.label), createHtml('div', {class: 'track'}, row.bars.map(drawBar))]),
-    createHtml('div', {class: 'axis'}, ticks),
+    createTimeAxis(duration),
     createHtml('div', {class: 'legends'}, LEGEND.filter(([className]) => usedClasses.has(className))
       .map(([className, label]) => createHtml('span', {class: `legend ${className}`}, label))));
 }

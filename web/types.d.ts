@@ -41,6 +41,16 @@ interface HopObservation {
   mos: number | null;
 }
 
+interface QualityPeriod {
+  start: string;
+  end: string;
+  state: 'measured' | 'no_packets' | 'broken' | 'unknown';
+  loss_percent?: number;
+  late_percent?: number;
+  jitter_ms?: number | null;
+  mos?: number;
+}
+
 interface MediaHop {
   direction: string;
   source: string;
@@ -55,7 +65,15 @@ interface MediaHop {
   received: HopObservation | null;
   icmp_error_count: number;
   reported?: {loss_percent: number; mos: number | null};
-  receiver_rtcp: {report_count: number; report_block_count: number; cumulative_lost: number} | null;
+  receiver_rtcp: {
+    start: string;
+    end: string;
+    report_count: number;
+    report_block_count: number;
+    cumulative_lost: number;
+    loss_intervals: {start: string; end: string; lost_count: number}[];
+  } | null;
+  timeline?: QualityPeriod[];
   is_broken: boolean;
   is_not_forwarded: boolean;
   is_encrypted: boolean;
@@ -125,6 +143,34 @@ interface SearchResults {
   calls: CallSummary[];
   next_page_token: string | null;
   missing?: {shards: number[], message: string};
+}
+
+interface StatisticsRow {
+  start: string;
+  peer: string;
+  node: string;
+  direction: string;
+  attempt_count: number;
+  answered_count: number;
+  answer_ratio: number | null;
+  mean_duration_seconds: number | null;
+  alerted_count: number;
+  mean_post_dial_delay_seconds: number | null;
+  statuses: Record<string, number>;
+  rated_count: number;
+  mean_mos: number | null;
+  poor_audio_count: number;
+  findings: Record<string, number>;
+  is_incomplete: boolean;
+}
+
+interface Statistics {
+  by: 'peer' | 'node';
+  since: string;
+  until: string;
+  interval_seconds: number;
+  incomplete: {start: string; end: string; reason: string; message: string}[];
+  rows: StatisticsRow[];
 }
 
 interface SiteStatus {

@@ -5,4 +5,7 @@ if(NOT CALLCAP_SANITIZERS)
   target_link_libraries(callcap_synthetic_calls PUBLIC jemalloc)
 endif()
 
-callcap_add_benchmark(index_benchmark SOURCES index_benchmark.cpp benchmark_node.cpp DEPENDS callcap_synthetic_calls)
+callcap_add_benchmark(index_benchmark SOURCES index_benchmark.cpp benchmark_cluster.cpp benchmark_node.cpp
+  DEPENDS callcap_synthetic_calls)
+callcap_add_benchmark(call_records_benchmark SOURCES call_records_benchmark.cpp benchmark_cluster.cpp benchmark_node.cpp
+  DEPENDS callcap_synthetic_calls callcap_api callcap_client)

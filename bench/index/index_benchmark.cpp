@@ -1,22 +1,18 @@
 // Measures three prefilled index replicas in one process while they ingest and seal calls.
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
 #include <fstream>
 
-#include "benchmark_node.h"
+#include "benchmark_cluster.h"
 #include "index/index_client.h"
 #include "index/publisher.h"
 #include "index/row_store.h"
-#include "runtime/posix_disk.h"
-#include "support/temporary_directory.h"
 #include "synthetic_call.h"
 
 namespace callcap {
 namespace {
 
-constexpr std::array kIndexNodes = {"index1", "index2", "index3"};
 constexpr Duration kPrefillDuration = 29 * kDay;
 
 struct BenchmarkOptions {
@@ -25,14 +21,6 @@ struct BenchmarkOptions {
   int warmup_seconds = 180;
   int phase_seconds = 30;
 };
-
-double get_seconds(clockid_t clock = CLOCK_MONOTONIC) {
-  timespec time{};
-  clock_gettime(clock, &time);
-  return time.tv_sec + time.tv_nsec * 1e-9;
-}
-
-void sleep_seconds(double seconds) { std::this_thread::sleep_for(std::chrono::duration<double>(seconds)); }
 
 // Returns the number of read system calls of all query threads, which read only table files.
 uint64_t count_table_reads() {
@@ -46,18 +34,9 @@ uint64_t count_table_reads() {
   return total_count;
 }
 
-void wait_until_process_is_idle() {
-  for (double cpu_seconds = 0; get_seconds(CLOCK_PROCESS_CPUTIME_ID) > cpu_seconds + 0.01; sleep_seconds(5))
-    cpu_seconds = get_seconds(CLOCK_PROCESS_CPUTIME_ID);
-}
-
-class IndexBenchmark {
+class IndexBenchmark : private BenchmarkCluster {
  public:
-  explicit IndexBenchmark(const BenchmarkOptions& options) : options_(options) {
-    CALLCAP_CHECK(create_cluster_credentials(directory_ / "cluster").ok());
-    client_node_ = create_node("client", false);
-    publisher_node_ = create_node("publisher", false);
-  }
+  explicit IndexBenchmark(const BenchmarkOptions& options) : options_(options) {}
 
   void run_phases() {
     prefill_tables();
@@ -72,22 +51,13 @@ class IndexBenchmark {
   }
 
  private:
-  std::unique_ptr<BenchmarkNode> create_node(const std::string& name, bool is_index) {
-    CALLCAP_CHECK(issue_certificate(directory_ / "cluster", name, {*parse_ip_address("127.0.0.1")}, {},
-                                    directory_ / name)
-                      .ok());
-    auto node = std::make_unique<BenchmarkNode>(directory_ / name, is_index);
-    cluster_nodes_.push_back(node->get_info());
-    return node;
-  }
-
   void store_calls(RowTable& table, uint64_t first_index, uint64_t end_index, Timestamp first_start) const {
     std::vector<pb::Record> records;
     Timestamp start = 0;
     for (uint64_t index = first_index; index < std::min(end_index, options_.prefill_call_count); ++index) {
       start = first_start + kPrefillDuration / options_.prefill_call_count * index;
       SyntheticCall call = make_synthetic_call(index, start);
-      std::ranges::move(make_seal_records(call), std::back_inserter(records));
+      std::ranges::move(list_seal_records(seal_synthetic_call(call)), std::back_inserter(records));
       for (auto& [time, record] : call.records) records.push_back(std::move(record));
     }
     CALLCAP_CHECK(
@@ -99,8 +69,7 @@ class IndexBenchmark {
   void prefill_tables() {
     constexpr uint64_t kBatchCallCount = 512;
     const double start_seconds = get_seconds();
-    const std::filesystem::path path = directory_ / kIndexNodes[0];
-    const std::unique_ptr<KeyValueStore> store = open_rocksdb_store(path / kIndexTableDirectory).value();
+    const std::unique_ptr<KeyValueStore> store = open_prefill_store();
     const Timestamp first_start = client_node_->get_time() - kPrefillDuration - kHour;
     std::atomic<uint64_t> next_index = 0;
     std::vector<std::jthread> threads;
@@ -114,53 +83,9 @@ class IndexBenchmark {
       });
     }
     threads.clear();
-    pb::RepairProgress progress;
-    for (const char* peer : kIndexNodes) {
-      pb::RepairCursor& cursor = *progress.add_cursors();
-      cursor.set_peer(peer);
-      cursor.set_shards(kAllShards);
-      cursor.set_log_position(client_node_->get_time());
-    }
-    CALLCAP_CHECK(RowStore(*open_posix_disk(path).value(), *store, 30 * kDay).save_progress(progress).ok());
-    CALLCAP_CHECK(store->sync_data().ok());
-    // Otherwise each replica would repeat the pending compactions in files of its own.
-    wait_until_process_is_idle();
+    finish_prefill(*store);
     fmt::print("prefill: {} calls in {:.0f} s, {} bytes per call\n", options_.prefill_call_count,
                get_seconds() - start_seconds, store->get_disk_size() / options_.prefill_call_count);
-  }
-
-  // Table files are immutable, so the replicas share the prefilled ones.
-  void copy_tables(const std::string& name) const {
-    const std::filesystem::path destination = directory_ / name / kIndexTableDirectory;
-    std::filesystem::create_directories(destination);
-    for (const auto& file :
-         std::filesystem::directory_iterator(directory_ / kIndexNodes[0] / kIndexTableDirectory)) {
-      using enum std::filesystem::copy_options;
-      std::filesystem::copy(file, destination / file.path().filename(),
-                            file.path().extension() == ".sst" ? create_hard_links : none);
-    }
-  }
-
-  void start_cluster() {
-    for (const char* name : std::span(kIndexNodes).subspan(1)) copy_tables(name);
-    for (const char* name : kIndexNodes) index_nodes_.push_back(create_node(name, true));
-    for (const char* name : kSyntheticSniffers) {
-      cluster_nodes_.emplace_back().set_name(name);
-      cluster_nodes_.back().set_is_sniffer(true);
-    }
-    for (const auto& node : index_nodes_) node->start_node(cluster_nodes_);
-    for (const auto& node : index_nodes_) wait_until_ready(*node);
-    pb::ShardMap shard_map;
-    index_nodes_[0]->run_on_loop(
-        [&] { shard_map = index_nodes_[0]->get_context().membership.get_view()->get_shard_map(); });
-    for (BenchmarkNode* node : {client_node_.get(), publisher_node_.get()}) {
-      node->start_node(cluster_nodes_);
-      CALLCAP_CHECK(node->run_task(node->get_context().membership.update_shard_map(shard_map)).ok());
-    }
-  }
-
-  static void wait_until_ready(BenchmarkNode& node) {
-    while (!node.get_status().is_ready()) sleep_seconds(0.05);
   }
 
   void publish_calls(const std::stop_token& stop) {
@@ -221,17 +146,6 @@ class IndexBenchmark {
         options_.call_rate, (record_count_ - first_record_count) / options_.phase_seconds,
         (get_cpu_seconds() - first_cpu_seconds) / options_.phase_seconds,
         get_largest_metric("index_buffered_bytes") / 1e6, get_largest_metric("index_seal_delay_seconds"));
-  }
-
-  void evict_page_cache() const {
-    for (const char* name : kIndexNodes) {
-      for (const auto& file : std::filesystem::directory_iterator(directory_ / name / kIndexTableDirectory)) {
-        const int descriptor = open(file.path().c_str(), O_RDONLY);
-        if (descriptor < 0) continue;
-        posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
-        close(descriptor);
-      }
-    }
   }
 
   void measure_latency(std::string_view name, const std::function<void(const TestLeg&)>& query) const {
@@ -298,11 +212,6 @@ class IndexBenchmark {
   }
 
   BenchmarkOptions options_;
-  TemporaryDirectory directory_;
-  std::vector<pb::NodeInfo> cluster_nodes_;
-  std::vector<std::unique_ptr<BenchmarkNode>> index_nodes_;
-  std::unique_ptr<BenchmarkNode> client_node_;
-  std::unique_ptr<BenchmarkNode> publisher_node_;
   std::atomic<uint64_t> record_count_ = 0;
   std::atomic<double> generator_cpu_seconds_ = 0;
 };

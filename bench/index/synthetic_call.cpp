@@ -4,8 +4,6 @@
 
 #include <cmath>
 
-#include "index/call_evaluation.h"
-
 namespace callcap {
 namespace {
 
@@ -116,7 +114,7 @@ SyntheticCall make_synthetic_call(uint64_t index, Timestamp start) {
   return CallBuilder(index).build_call(start);
 }
 
-std::vector<pb::Record> make_seal_records(const SyntheticCall& call) {
+EvaluatedCall seal_synthetic_call(const SyntheticCall& call, const RecordContext& context) {
   RowSet legs;
   for (const auto& [time, record] : call.records)
     append_record(legs.rows[make_leg_key(from_proto(record.leg()))].values, record);
@@ -124,13 +122,17 @@ std::vector<pb::Record> make_seal_records(const SyntheticCall& call) {
   CoverageSnapshot coverage{
       .time = call.end + kMinute, .shards = kAllShards, .rows = {.settled_shards = kAllShards}};
   coverage.keys = evaluate_calls(legs, coverage, 0).coverage_keys;
-  const CallEvaluation evaluation = evaluate_calls(legs, coverage, 0);
+  CallEvaluation evaluation = evaluate_calls(legs, coverage, 0, ManifestScope::kAllCalls, context);
   CALLCAP_CHECK(evaluation.calls.size() == 1 && evaluation.calls[0].is_newly_sealed);
+  return std::move(evaluation.calls[0]);
+}
+
+std::vector<pb::Record> list_seal_records(const EvaluatedCall& call) {
   std::vector<pb::Record> seals;
-  for (const pb::Row& row : evaluation.calls[0].required_writes) {
+  for (const pb::Row& row : call.required_writes) {
     seals.push_back(select_records(row.values(), {pb::Record::kSeal}).at(0));
     *seals.back().mutable_leg() = to_proto(parse_leg_key(row.key()));
-    seals.back().mutable_seal()->set_sealed_at(call.end + 45 * kSecond);
+    seals.back().mutable_seal()->set_sealed_at(call.end.time + 45 * kSecond);
   }
   return seals;
 }

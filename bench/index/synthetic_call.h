@@ -1,6 +1,6 @@
 #pragma once
 
-#include "index/row.h"
+#include "index/call_evaluation.h"
 #include "unit/manifest/test_records.h"
 
 namespace callcap {
@@ -17,8 +17,9 @@ struct SyntheticCall {
 // Everything but the start time follows from `index`.
 TestLeg make_synthetic_root(uint64_t index, Timestamp start);
 SyntheticCall make_synthetic_call(uint64_t index, Timestamp start);
+EvaluatedCall seal_synthetic_call(const SyntheticCall& call, const RecordContext& context = {});
 // Returns what a sealer writes. A lookup would replace any other seal, and wait for the sync of that write.
-std::vector<pb::Record> make_seal_records(const SyntheticCall& call);
+std::vector<pb::Record> list_seal_records(const EvaluatedCall& call);
 
 std::vector<pb::Row> group_into_rows(std::vector<pb::Record> records);
 

@@ -89,6 +89,34 @@ groups:
         labels: {severity: warning, kind: calls_with_gaps}
         annotations: {summary: "Over 1% of calls are sealed with gaps."}
 
+  # Every API node reports the same figures, for the calls that ended in the last 5 minutes.
+  - name: callcap-traffic
+    rules:
+      - alert: CallcapPeerFailing
+        expr: >-
+          sum by (peer) (max by (peer, status) (callcap_peer_attempts_by_status{direction="outbound", status=~"5xx|none"}))
+          / (max by (peer) (callcap_peer_attempts{direction="outbound"}) >= 20) > 0.3
+        for: 5m
+        labels: {severity: warning, kind: peer_failing}
+        annotations: {summary: "{{ $value | humanizePercentage }} of the attempts to {{ $labels.peer }} get 5xx or no final response."}
+      - alert: CallcapPeerNotAnswering
+        expr: >-
+          max by (peer) (callcap_peer_answered_attempts{direction="outbound"})
+          / (max by (peer) (callcap_peer_attempts{direction="outbound"}) >= 50) < 0.05
+        for: 5m
+        labels: {severity: warning, kind: peer_failing}
+        annotations: {summary: "{{ $labels.peer }} answers {{ $value | humanizePercentage }} of its attempts."}
+      - alert: CallcapPeerPoorAudio
+        expr: max by (peer) (callcap_peer_poor_audio_calls / (callcap_peer_rated_calls >= 20)) > 0.2
+        for: 5m
+        labels: {severity: warning, kind: poor_audio}
+        annotations: {summary: "{{ $value | humanizePercentage }} of the calls with {{ $labels.peer }} have a MOS below 3.5."}
+      - alert: CallcapNodePoorAudio
+        expr: max by (node) (callcap_node_poor_audio_calls / (callcap_node_rated_calls >= 20)) > 0.2
+        for: 5m
+        labels: {severity: warning, kind: poor_audio}
+        annotations: {summary: "{{ $value | humanizePercentage }} of the calls through {{ $labels.node }} have a MOS below 3.5."}
+
   - name: callcap-fetch
     rules:
       - alert: CallcapSlowFetch

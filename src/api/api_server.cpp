@@ -24,9 +24,8 @@ struct Route {
 };
 
 constexpr char kSearchParameters[] =
-    "from to number since until on time_zone status node finding peer worst min_duration max_duration "
-    "min_mos header user_agent codec "
-    "max_mos min_loss max_loss page_size page_token";
+    "from to number since until on time_zone status node finding peer header user_agent codec worst "
+    "min_duration max_duration min_mos max_mos min_loss max_loss page_size page_token";
 constexpr char kDumpParameters[] = "deduplicate signaling_only no_payload peer provisional";
 constexpr char kPcapngParameters[] = "deduplicate signaling_only no_payload peer provisional with_related";
 
@@ -47,6 +46,10 @@ constexpr Route kRoutes[] = {
     {"GET", "v1/calls/*/messages", pb::Token::SIGNALING, handle_call<get_messages>, "provisional"},
     {"POST", "v1/calls/*/keep", pb::Token::ADMIN, handle_call<keep_call>},
     {"DELETE", "v1/calls/*", pb::Token::ADMIN, handle_call<delete_call>, "include_kept"},
+    {"GET", "v1/export", pb::Token::SIGNALING, export_calls,
+     "since until on time_zone follow cursor format page_size"},
+    {"GET", "v1/stats", pb::Token::SIGNALING, get_statistics,
+     "by interval peer node since until on time_zone"},
     {"GET", "v1/status", pb::Token::SIGNALING, get_cluster_status, "brief"},
     {"GET", "metrics", pb::Token::SIGNALING, get_metrics},
     {"GET", "v1/identity", pb::Token::SIGNALING, get_identity},

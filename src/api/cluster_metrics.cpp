@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "api/monitoring.h"
+#include "api/statistics_metrics.h"
 #include "api/status_json.h"
 
 namespace callcap {
@@ -14,14 +15,11 @@ using Json = nlohmann::ordered_json;
 
 constexpr Duration kMinMetricsAge = 5 * kSecond;
 constexpr Duration kMetricsAgePerNode = 15 * kMillisecond;
+constexpr Duration kStatisticsAgePerNode = 100 * kMillisecond;
 // With more API nodes, those without the index role copy an index node's text, so that the requests do not
 // grow quadratically.
 constexpr int kMaxCollectingNodeCount = 32;
 constexpr Duration kCopyTimeout = 3 * kSecond;
-
-std::string format_gauge_header(std::string_view name, std::string_view help) {
-  return fmt::format("# HELP callcap_{0} {1}\n# TYPE callcap_{0} gauge\n", name, help);
-}
 
 std::string format_cluster_metrics(const Json& status) {
   std::string up_text = format_gauge_header("cluster_node_up", "1 if the node answers the reporting one.");
@@ -76,7 +74,8 @@ const pb::NodeInfo* choose_collector(const NodeContext& context, const ClusterVi
   return collector == view.get_nodes().end() ? nullptr : &*collector;
 }
 
-Task<std::string> collect_cluster_metrics(NodeContext& context) {
+Task<std::string> collect_cluster_metrics(NodeContext& context,
+                                          std::shared_ptr<ExpiringResult<std::string>> statistics) {
   if (context.is_decommissioned()) co_return "";
   const std::shared_ptr<const ClusterView> view = context.membership.get_view();
   if (const pb::NodeInfo* collector = choose_collector(context, *view)) {
@@ -84,9 +83,14 @@ Task<std::string> collect_cluster_metrics(NodeContext& context) {
         co_await context.peers.call_rpc(collector->name(), kGetClusterMetrics, {}, kCopyTimeout);
     if (response.ok()) co_return response->text();
   }
+  const Future<std::string> statistics_text = start_task(
+      context.loop, statistics->get_result(context.loop, view->get_nodes().size() * kStatisticsAgePerNode,
+                                           collect_statistics_metrics(context)));
   const ClusterReport report = co_await collect_cluster_report(context, nullptr);
+  co_await statistics_text.wait_until_ready();
   co_return co_await run_in_worker(context.loop, WorkerPool::kQuery, [&] {
-    return format_cluster_metrics(make_status_json(context, report, /*is_brief=*/true));
+    return format_cluster_metrics(make_status_json(context, report, /*is_brief=*/true)) +
+           statistics_text.get_value();
   });
 }
 
@@ -95,7 +99,7 @@ Task<std::string> collect_cluster_metrics(NodeContext& context) {
 Task<std::string> ClusterMetrics::get_text(NodeContext& context) {
   const int node_count = context.membership.get_view()->get_nodes().size();
   return text_.get_result(context.loop, std::max(kMinMetricsAge, node_count * kMetricsAgePerNode),
-                          collect_cluster_metrics(context));
+                          collect_cluster_metrics(context, statistics_));
 }
 
 void serve_cluster_metrics(NodeContext& context) {

@@ -15,6 +15,8 @@ class ClusterMetrics {
 
  private:
   ExpiringResult<std::string> text_;
+  // Shared with the collection, which can outlive a request.
+  std::shared_ptr<ExpiringResult<std::string>> statistics_ = std::make_shared<ExpiringResult<std::string>>();
 };
 
 // Answers kGetClusterMetrics. Index nodes call it.

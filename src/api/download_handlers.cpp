@@ -290,6 +290,7 @@ ApiResult download_audio(const ApiRequest& request, pb::Manifest manifest) {
         fmt::format("{} {} {}", format_endpoint(decode_endpoint(hop.source())),
                     format_endpoint(decode_endpoint(hop.destination())), hop.ssrc());
   }
+  response.headers["Callcap-Start"] = format_time(WavWriter(manifest, selection, nullptr).get_start());
   const size_t writer_size = WavWriter::estimate_memory(manifest, selection);
   ASSIGN_OR_RETURN(auto download, Download::start_download(request, "fetch_audio", std::move(manifest),
                                                            /*signaling_only=*/false, writer_size));

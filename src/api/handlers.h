@@ -81,6 +81,8 @@ ApiResult get_messages(const ApiRequest& request, pb::Manifest manifest);
 ApiResult keep_call(const ApiRequest& request, pb::Manifest manifest);
 ApiResult delete_call(const ApiRequest& request, pb::Manifest manifest);
 ApiResult search_calls(const ApiRequest& request);
+ApiResult export_calls(const ApiRequest& request);
+ApiResult get_statistics(const ApiRequest& request);
 
 ApiResult get_cluster_status(const ApiRequest& request);
 ApiResult get_metrics(const ApiRequest& request);

@@ -74,6 +74,10 @@ std::optional<HttpResponse> serve_health_check(NodeContext& context, const HttpR
   return std::nullopt;
 }
 
+std::string format_gauge_header(std::string_view name, std::string_view help) {
+  return fmt::format("# HELP callcap_{0} {1}\n# TYPE callcap_{0} gauge\n", name, help);
+}
+
 std::string format_label(std::string_view name, const std::string& value) {
   return fmt::format("{}=\"{}\"", name,
                      absl::StrReplaceAll(value, {{"\\", "\\\\"}, {"\"", "\\\""}, {"\n", "\\n"}}));

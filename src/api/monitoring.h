@@ -15,6 +15,7 @@ std::optional<HttpResponse> serve_health_check(NodeContext& context, const HttpR
 
 // Returns the metrics and alerts of `status` in Prometheus's text format.
 HttpResponse make_metrics_response(const std::string& node, pb::NodeStatus status);
+std::string format_gauge_header(std::string_view name, std::string_view help);
 // Returns a Prometheus label with its quoted value.
 std::string format_label(std::string_view name, const std::string& value);
 

@@ -67,7 +67,7 @@ StatusOr<ApiClient> ConnectionOptions::create_client() const {
   return ApiClient::create_client({url_list, token, ca_file});
 }
 
-void ListOptions::add_options(CLI::App& command) {
+void TimeOptions::add_options(CLI::App& command) {
   command
       .add_option("--since", filter.since, "Earliest time: 2h, \"yesterday 14:30\", 2027-01-05T14:30+01:00")
       ->type_name("TIME");
@@ -77,6 +77,20 @@ void ListOptions::add_options(CLI::App& command) {
       .add_option("--time-zone", time_zone,
                   "For given and printed times, such as Europe/Berlin (default: local)")
       ->type_name("ZONE");
+}
+
+StatusOr<absl::TimeZone> TimeOptions::resolve_times(QueryParameters& parameters) const {
+  ASSIGN_OR_RETURN(const absl::TimeZone zone, time_zone.empty()
+                                                  ? load_local_time_zone()
+                                                  : load_time_zone(time_zone, absl::UTCTimeZone()));
+  ASSIGN_OR_RETURN(const TimeRange range, resolve_time_filter(filter, absl::ToUnixMicros(absl::Now()), zone));
+  if (range.start != 0) parameters["since"] = format_time(range.start);
+  if (range.end != kMaxTimestamp) parameters["until"] = format_time(range.end);
+  return zone;
+}
+
+void ListOptions::add_options(CLI::App& command) {
+  times.add_options(command);
   command.add_option("--limit", limit, "Maximum number of results")
       ->check(CLI::Range(1, 1000000))
       ->capture_default_str();
@@ -156,15 +170,8 @@ void print_json(const Json& body) {
 
 StatusOr<int> print_listing(const ApiClient& client, const ListOptions& options, Listing listing) {
   constexpr size_t kPageSize = 500;
-  const StatusOr<absl::TimeZone> zone = options.time_zone.empty()
-                                            ? load_local_time_zone()
-                                            : load_time_zone(options.time_zone, absl::UTCTimeZone());
+  const StatusOr<absl::TimeZone> zone = options.times.resolve_times(listing.parameters);
   if (!zone.ok()) return report_argument_error(zone.status());
-  const StatusOr<TimeRange> range =
-      resolve_time_filter(options.filter, absl::ToUnixMicros(absl::Now()), *zone);
-  if (!range.ok()) return report_argument_error(range.status());
-  if (range->start != 0) listing.parameters["since"] = format_time(range->start);
-  if (range->end != kMaxTimestamp) listing.parameters["until"] = format_time(range->end);
   std::string& page_token = listing.parameters["page_token"] = options.page_token;
 
   Json items = Json::array();

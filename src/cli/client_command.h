@@ -21,10 +21,19 @@ struct ConnectionOptions {
   StatusOr<ApiClient> create_client() const;
 };
 
-// The values of --since, --until, --on, --time-zone, --limit, --page-token and --json.
-struct ListOptions {
+// The values of --since, --until, --on and --time-zone.
+struct TimeOptions {
   TimeFilter filter;
   std::string time_zone;
+
+  void add_options(CLI::App& command);
+  // Sets the parameters since and until, and returns the zone in which to print times.
+  StatusOr<absl::TimeZone> resolve_times(QueryParameters& parameters) const;
+};
+
+// The values of --limit, --page-token and --json.
+struct ListOptions {
+  TimeOptions times;
   size_t limit = 50;
   std::string page_token;
   bool prints_json = false;

@@ -20,6 +20,8 @@ void add_split_command(CommandLine& command_line);
 void add_fetch_command(CommandLine& command_line);
 void add_show_command(CommandLine& command_line);
 void add_search_command(CommandLine& command_line);
+void add_stats_command(CommandLine& command_line);
+void add_export_command(CommandLine& command_line);
 void add_audio_command(CommandLine& command_line);
 void add_dtmf_command(CommandLine& command_line);
 void add_status_command(CommandLine& command_line);

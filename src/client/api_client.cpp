@@ -15,6 +15,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kFastHedgeDelay = 100ms;
+constexpr auto kSlowHedgeDelay = 2s;
 constexpr auto kReadTimeout = 30s;
 constexpr auto kModificationTimeout = 300s;
 
@@ -71,6 +72,10 @@ StatusOr<ApiResponse> ApiClient::send_request(const std::string& method, const s
                         .status());
   }
   return send_hedged_request(options_, {method, target, kFastHedgeDelay, kModificationTimeout}, connection_);
+}
+
+StatusOr<ApiResponse> ApiClient::send_costly_request(const std::string& target) const {
+  return send_hedged_request(options_, {"GET", target, kSlowHedgeDelay, kReadTimeout}, connection_);
 }
 
 StatusOr<ApiResponse> ApiClient::download_body(const std::string& target, const BodySink& sink) const {

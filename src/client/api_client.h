@@ -44,6 +44,9 @@ class ApiClient {
   // Any request but GET goes to only one node.
   StatusOr<ApiResponse> send_request(const std::string& method, const std::string& target) const;
 
+  // A GET request that takes a node much work, so another node gets it only after seconds without an answer.
+  StatusOr<ApiResponse> send_costly_request(const std::string& target) const;
+
   // Streams the body of a 200 response to `sink`, which is called from other threads, one at a time. If a
   // node fails or stalls, also part-way, another one continues the same revision where it stopped.
   StatusOr<ApiResponse> download_body(const std::string& target, const BodySink& sink) const;

@@ -5,8 +5,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "base/time_units.h"
 #include "client/ladder_text.h"
+#include "client/quality_text.h"
 #include "client/text_format.h"
 #include "client/text_table.h"
 
@@ -29,13 +29,6 @@ std::string wrap_text(const std::string& text, size_t width) {
     line += ' ' + std::string(word);
   }
   return result + line + '\n';
-}
-
-std::string format_offsets(const Json& object, const Json& manifest) {
-  const auto get_offset = [&](const char* key) {
-    return to_seconds(get_timestamp(object, key) - get_timestamp(manifest, "start"));
-  };
-  return fmt::format("{:.1f}-{:.1f} s", get_offset("start"), get_offset("end"));
 }
 
 std::string render_summary(const Json& manifest) {
@@ -163,6 +156,8 @@ std::string render_call_report(const Json& manifest, const ReportOptions& option
   if (options.includes_message_text) add_section("Messages", render_messages(ladder));
   const bool is_sealed = manifest.at("state") == "sealed";
   if (is_sealed) add_section("Media path", render_media_path(manifest));
+  if (const std::string quality = is_sealed ? render_quality_timelines(manifest) : ""; !quality.empty())
+    add_section("Quality over time", quality);
   if (const Json fax = manifest.value("fax", Json()); is_sealed && !fax.is_null())
     add_section("Fax", fmt::format("  {}: {}\n", get_text(fax, "outcome"), get_text(fax, "message")));
   // Last, so that they stay on the screen.

@@ -4,6 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/time_units.h"
+
 namespace callcap {
 namespace {
 
@@ -25,6 +27,13 @@ Timestamp get_timestamp(const nlohmann::ordered_json& object, const char* key) {
   absl::Time time;
   return absl::ParseTime(absl::RFC3339_full, get_text(object, key), &time, nullptr) ? absl::ToUnixMicros(time)
                                                                                     : 0;
+}
+
+std::string format_offsets(const nlohmann::ordered_json& object, const nlohmann::ordered_json& manifest) {
+  const auto get_offset = [&](const char* key) {
+    return to_seconds(get_timestamp(object, key) - get_timestamp(manifest, "start"));
+  };
+  return fmt::format("{:.1f}-{:.1f} s", get_offset("start"), get_offset("end"));
 }
 
 std::string describe_gap(const nlohmann::ordered_json& gap) {

@@ -16,6 +16,8 @@ std::string get_text(const nlohmann::ordered_json& object, const char* key);
 // Returns 0 unless object[key] is an RFC 3339 time.
 Timestamp get_timestamp(const nlohmann::ordered_json& object, const char* key);
 
+// Returns the `start` and `end` of `object` in seconds since the start of the call.
+std::string format_offsets(const nlohmann::ordered_json& object, const nlohmann::ordered_json& manifest);
 std::string describe_gap(const nlohmann::ordered_json& gap);
 
 // Such as "2027-01-05 14:30:15 CET".

@@ -8,8 +8,6 @@
 namespace callcap {
 namespace {
 
-constexpr size_t kMaxWindowCount = 128;
-
 void add_saturating(uint16_t& value, int64_t increment) {
   value = static_cast<uint16_t>(std::clamp<int64_t>(value + increment, 0, UINT16_MAX));
 }

@@ -23,6 +23,8 @@ class WavWriter {
   static size_t estimate_memory(const pb::Manifest& manifest, const AudioSelection& selection);
 
   // Takes the same input as DumpWriter::add_slice.
+  // The time of the first sample.
+  Timestamp get_start() const { return range_.start; }
   Status add_slice(std::vector<Fragment> fragments);
   // Returns InvalidArgument, with nothing written, if no packet was readable.
   Status finish_audio();

@@ -332,6 +332,7 @@ void add_receiver_rtcp(const pb::Manifest& manifest, std::vector<pb::MediaHop>& 
       if (is_receiver_rtcp(*record, hop, senders.contains(hop.destination())) &&
           record->stream().rtcp().report_count() > hop.receiver_rtcp().report_count()) {
         *hop.mutable_receiver_rtcp() = record->stream().rtcp();
+        *hop.mutable_receiver_rtcp_range() = record->stream().range();
         receiver_report = record;
       }
     }

@@ -6,7 +6,10 @@
 #include "base/time_units.h"
 #include "findings/fax.h"
 #include "findings/media_path.h"
-#include "findings/quality_windows.h"
+#include "findings/quality_timeline.h"
+#include "findings/reported_loss.h"
+#include "records/conversions.h"
+#include "records/quality_windows.h"
 
 namespace callcap {
 namespace {
@@ -15,17 +18,37 @@ using Json = nlohmann::ordered_json;
 
 double round_to_hundredths(double value) { return std::round(value * 100) / 100; }
 
+void add_window_figures(const pb::MediaHop& hop, const pb::HopObservation& observation,
+                        const pb::QualityWindow& window, Json& json) {
+  const Rating rating = rate_window(hop, observation, window);
+  json["loss_percent"] = round_to_hundredths(100 * rating.loss_ratio);
+  json["late_percent"] = round_to_hundredths(100 * rating.late_ratio);
+  json["jitter_ms"] = window.jitter() == 0 ? Json() : Json(to_milliseconds(window.jitter()));
+  json["mos"] = round_to_hundredths(rating.mos);
+}
+
 Json make_windows_json(const pb::MediaHop& hop, const pb::HopObservation& observation) {
   Json windows = Json::array();
-  for (const pb::QualityWindow& window : observation.windows()) {
-    const Rating rating = rate_window(hop, observation, window);
-    windows.push_back({{"start", format_time(window.start())},
-                       {"loss_percent", round_to_hundredths(100 * rating.loss_ratio)},
-                       {"late_percent", round_to_hundredths(100 * rating.late_ratio)},
-                       {"jitter_ms", window.jitter() == 0 ? Json() : Json(to_milliseconds(window.jitter()))},
-                       {"mos", round_to_hundredths(rating.mos)}});
-  }
+  for (const pb::QualityWindow& window : observation.windows())
+    add_window_figures(hop, observation, window,
+                       windows.emplace_back(Json{{"start", format_time(window.start())}}));
   return windows;
+}
+
+Json make_range_json(TimeRange range) {
+  return {{"start", format_time(range.start)}, {"end", format_time(range.end)}};
+}
+
+Json make_timeline_json(const pb::Manifest& manifest, const pb::MediaHop& hop) {
+  constexpr const char* kStateNames[] = {"measured", "no_packets", "broken", "unknown"};
+  Json periods = Json::array();
+  for (const QualityPeriod& period : make_quality_timeline(manifest, hop)) {
+    Json& json = periods.emplace_back(make_range_json(period.range));
+    json["state"] = kStateNames[static_cast<size_t>(period.state)];
+    if (period.state == QualityPeriod::State::kMeasured)
+      add_window_figures(hop, get_last_observation(hop), period.window, json);
+  }
+  return periods;
 }
 
 // Adds `loss_percent`, `mos` and `windows`.
@@ -51,12 +74,22 @@ Json make_observation_json(const pb::MediaHop& hop, const pb::HopObservation& ob
   return json;
 }
 
-Json make_rtcp_json(const pb::RtcpSummary& rtcp) {
+Json make_rtcp_json(const pb::MediaHop& hop) {
+  const pb::RtcpSummary& rtcp = hop.receiver_rtcp();
   if (rtcp.report_count() == 0) return nullptr;
-  return {{"report_count", rtcp.report_count()},
+  const TimeRange range = from_proto(hop.receiver_rtcp_range());
+  Json intervals = Json::array();
+  for (const pb::RtcpSummary::LossInterval& interval : rtcp.loss_intervals())
+    intervals.emplace_back(make_range_json(get_loss_range(range.start, interval)))["lost_count"] =
+        interval.lost_count();
+  // The first report is about the time before it.
+  return {{"start", format_time(range.start - kQualityWindowDuration)},
+          {"end", format_time(range.end)},
+          {"report_count", rtcp.report_count()},
           {"report_block_count", rtcp.report_block_count()},
           {"cumulative_lost", rtcp.cumulative_lost()},
-          {"jitter", rtcp.jitter()}};
+          {"jitter", rtcp.jitter()},
+          {"loss_intervals", std::move(intervals)}};
 }
 
 }  // namespace
@@ -91,7 +124,9 @@ Json make_media_path_json(const pb::Manifest& manifest) {
     json["sent"] = make_observation_json(hop, hop.sent());
     json["received"] = make_observation_json(hop, hop.received());
     json["icmp_error_count"] = hop.icmp_error_count();
-    json["receiver_rtcp"] = make_rtcp_json(hop.receiver_rtcp());
+    json["receiver_rtcp"] = make_rtcp_json(hop);
+    if (hop.media_type().empty() && !is_event_codec(hop.codec()))
+      json["timeline"] = make_timeline_json(manifest, hop);
     if (hop.has_reported()) add_quality(hop, hop.reported(), json["reported"]);
     json["is_broken"] = hop.is_broken();
     json["is_not_forwarded"] = hop.is_not_forwarded();

@@ -38,8 +38,7 @@ void add_reported_loss(const pb::Manifest& manifest, const pb::Record& report, p
   QualityWindows windows;
   uint64_t reported_count = 0;
   for (const pb::RtcpSummary::LossInterval& interval : rtcp.loss_intervals()) {
-    const Timestamp end = report.stream().range().start() + interval.offset_milliseconds() * kMillisecond;
-    const TimeRange range = {end - interval.duration_milliseconds() * kMillisecond, end};
+    const TimeRange range = get_loss_range(report.stream().range().start(), interval);
     // The start of the first report's interval is only assumed.
     const TimeRange known_range = {range.start < report.stream().range().start()
                                        ? std::max(range.start, hop.range().start())

@@ -152,7 +152,10 @@ pb::Record make_seal_record(const CallLeg& leg, const EvaluatedCall& call) {
   if (leg.parent) {
     *seal.mutable_parent() = to_proto(*leg.parent);
   } else {
-    *seal.mutable_search_entry() = make_search_entry(manifest);
+    *seal.mutable_search_entry() = call.search_entry;
+  }
+  for (const auto& [id, version] : call.call_records) {
+    if (id.leg == leg.id && !(leg.parent && version.has_content())) *seal.add_call_records() = version;
   }
   return record;
 }
@@ -365,8 +368,8 @@ Timestamp find_new_seal_time(const Call& call, const EvaluatedCall& result, cons
 }
 
 void complete_evaluation(const RowSet& legs, Call& call, const CoverageSnapshot& coverage,
-                         ManifestScope scope, RowValueCache& cache, google::protobuf::Arena& arena,
-                         EvaluatedCall& result) {
+                         ManifestScope scope, const RecordContext& context, RowValueCache& cache,
+                         google::protobuf::Arena& arena, EvaluatedCall& result) {
   const CoverageTable& table = coverage.timelines.get_table(get_timeline(call));
   const Timestamp sealed_at = find_seal_time(call);
   const Timestamp new_seal_time = sealed_at == 0 ? find_new_seal_time(call, result, coverage, table) : 0;
@@ -399,6 +402,13 @@ void complete_evaluation(const RowSet& legs, Call& call, const CoverageSnapshot&
     result.has_unkept_leg |= lacks_kept_search_entry(call, result.manifest);
     result.is_seal_final = result.manifest.is_end_confirmed() ||
                            std::ranges::any_of(call.get_records(pb::Record::kSeal), is_final_seal);
+  }
+  if (result.is_final()) {
+    const CallSummary summary = make_call_summary(result.manifest);
+    result.search_entry = make_search_entry(result.manifest, summary);
+    update_versions({result.manifest.start(), call.get_root().id},
+                    make_call_record(result.manifest, summary, *context.topology), context.now,
+                    result.call_records);
   }
   add_required_writes(legs, call, cache, result);
 }
@@ -525,7 +535,8 @@ std::vector<pb::Row> CoverageSnapshot::get_unreplicated_rows(Timestamp end) cons
 }
 
 CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& coverage,
-                              Timestamp retention_horizon, ManifestScope scope) {
+                              Timestamp retention_horizon, ManifestScope scope,
+                              const RecordContext& context) {
   CallEvaluation evaluation;
   for (const auto& [key, row] : legs.rows) {
     if (auto result = evaluate_row(legs, key, row)) evaluation.calls.push_back(*std::move(result));
@@ -555,6 +566,7 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
     for (const CallLeg& leg : call.legs)
       result.legs.push_back(
           {leg.id, leg.scope, leg.start, leg.parent, leg.is_start_missed(), leg.find_history()});
+    result.call_records = list_call_versions(call);
     result.search_leg_index = find_search_leg_index(call);
     if (result.status.ok() && call.deletion_end != 0) {
       finish_deletion(call, coverage.complete_until, result);
@@ -569,7 +581,8 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
       evaluation.coverage_shards |= result.shards;
       if (!evaluation.needs_coverage) result.has_void_seal = remove_void_seals(call, coverage);
       if (!evaluation.needs_coverage) result.end = evaluate_end(call, coverage, evaluation);
-      if (!evaluation.needs_coverage) complete_evaluation(legs, call, coverage, scope, cache, arena, result);
+      if (!evaluation.needs_coverage)
+        complete_evaluation(legs, call, coverage, scope, context, cache, arena, result);
       if (!evaluation.needs_coverage && lists_possible_gaps)
         add_possible_gaps(legs, call, coverage, evaluation, result);
       result.manifest.set_is_kept(is_kept);

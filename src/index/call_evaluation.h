@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/deleted_blocks.h"
+#include "index/call_record.h"
 #include "index/loss_answers.h"
 #include "index/quorum_client.h"
 #include "index/tombstones.h"
@@ -59,6 +60,8 @@ struct EvaluatedCall {
   Timestamp deletion_end = 0;                   // From find_deletion_end.
   CallEnd end;
   pb::Manifest manifest;
+  pb::SearchEntry search_entry;     // Of a final call.
+  CallRecordVersions call_records;  // Also those of void seals.
   bool is_newly_sealed = false;
   bool has_void_seal = false;
   bool is_seal_final = false;
@@ -94,9 +97,16 @@ struct CallEvaluation {
 // awaits erasure is a result too. kPossibleGaps is kAllCalls with Manifest.possible_gaps.
 enum class ManifestScope : uint8_t { kAllCalls, kFinalCalls, kPossibleGaps };
 
+// What a call record needs besides the manifest.
+struct RecordContext {
+  std::shared_ptr<const Topology> topology = std::make_shared<Topology>();
+  Timestamp now = 0;
+};
+
 // `legs` has a row, possibly empty, for each leg that was read.
 CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& coverage,
-                              Timestamp retention_horizon, ManifestScope scope = ManifestScope::kAllCalls);
+                              Timestamp retention_horizon, ManifestScope scope = ManifestScope::kAllCalls,
+                              const RecordContext& context = {});
 
 // Returns the coverage keys that evaluate_calls will probably request once the linked legs are read too, or
 // nothing unless all of `legs` are sealed roots, whose seals name the nodes of their other legs.

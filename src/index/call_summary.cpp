@@ -62,6 +62,11 @@ CallSummary make_call_summary(const pb::Manifest& manifest) {
                       .sip_addresses = std::move(addresses),
                       .is_kept = manifest.is_kept()};
   add_audio_quality(manifest, summary);
+  for (const pb::MediaHop& hop : manifest.media_path())
+    std::ranges::move(list_codecs(hop), std::inserter(summary.codecs, summary.codecs.end()));
+  if (std::ranges::any_of(manifest.streams(),
+                          [](const pb::Record& record) { return record.stream().has_fax(); }))
+    summary.codecs.insert("T.38");
   return summary;
 }
 

@@ -25,6 +25,7 @@ struct CallSummary {
   std::optional<double> mos;
   std::optional<double> loss_percent;
   bool is_kept = false;
+  std::set<std::string> codecs;
 };
 
 CallSummary make_call_summary(const pb::Manifest& manifest);

@@ -5,8 +5,10 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/deleted_blocks.h"
+#include "index/call_export.h"
 #include "index/call_keeper.h"
 #include "index/call_search.h"
+#include "index/call_statistics.h"
 #include "index/loss_answers.h"
 #include "index/row_losses.h"
 #include "index/rpc_methods.h"
@@ -126,6 +128,14 @@ class QuorumIndexClient : public IndexClient {
 
   Task<StatusOr<SearchPage>> search_calls(SearchQuery query) override {
     return find_search_page(context_, quorum_, std::move(query));
+  }
+
+  Task<StatusOr<ExportPage>> export_calls(ExportQuery query) override {
+    return read_export_page(context_, quorum_, std::move(query));
+  }
+
+  Task<StatusOr<Statistics>> read_statistics(StatisticsQuery query) override {
+    return read_call_statistics(context_, quorum_, std::move(query));
   }
 
   bool is_likely_available(const std::string& key) override {

@@ -3,6 +3,7 @@
 #include "base/ip_prefix.h"
 #include "cluster/catalog.h"
 #include "cluster/node_context.h"
+#include "index/call_queries.h"
 #include "index/call_summary.h"
 #include "manifest/manifest_id.h"
 #include "proto/manifest.pb.h"
@@ -69,6 +70,8 @@ class IndexClient : public Catalog {
   // Returns the withheld packets that may be the call's, as fragment records.
   virtual Task<StatusOr<std::vector<pb::Record>>> find_withheld_fragments(pb::Manifest manifest) = 0;
   virtual Task<StatusOr<SearchPage>> search_calls(SearchQuery query) = 0;
+  virtual Task<StatusOr<ExportPage>> export_calls(ExportQuery query) = 0;
+  virtual Task<StatusOr<Statistics>> read_statistics(StatisticsQuery query) = 0;
   virtual Task<StatusOr<std::vector<NodeCoverage>>> get_coverage() = 0;
   // False if the shard of the catalog entry `key` seems to have no quorum. A hint for choosing among keys.
   virtual bool is_likely_available(const std::string& /*key*/) { return true; }

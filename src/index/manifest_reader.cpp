@@ -93,8 +93,10 @@ Task<StatusOr<std::vector<EvaluatedCall>>> ManifestReader::read_calls(std::vecto
     const CoverageSnapshot& coverage = new_coverage ? *new_coverage : known_coverage;
     const RowSet rows =
         co_await read_linked_legs({keys.begin(), keys.end()}, std::exchange(leg_rows, std::nullopt));
+    const std::shared_ptr<const Topology> topology = context_.membership.get_view()->get_topology();
     CallEvaluation evaluation = co_await run_in_worker(context_.loop, WorkerPool::kQuery, [&] {
-      return evaluate_calls(rows, coverage, context_.get_retention_horizon(), scope_);
+      return evaluate_calls(rows, coverage, context_.get_retention_horizon(), scope_,
+                            {topology, context_.clock.get_time()});
     });
     if (!evaluation.needs_coverage) {
       if (evaluation.outage_summary) outage_summaries_.push_back(std::move(evaluation.outage_summary));

@@ -9,9 +9,16 @@ namespace {
 // The media of an attempt can outlast its final response or BYE by this long.
 constexpr Duration kMediaTailDuration = kSecond;
 
-bool is_answered(const pb::Attempt* attempt) { return attempt->final_status() / 100 == 2; }
-
 }  // namespace
+
+bool is_answered_challenge(const pb::Attempt& attempt, const std::vector<const pb::Attempt*>& attempts) {
+  return (attempt.final_status() == 401 || attempt.final_status() == 407) &&
+         std::ranges::any_of(attempts, [&](const pb::Attempt* retry) {
+           return retry->start() > attempt.start() &&
+                  get_address(retry->source()) == get_address(attempt.source()) &&
+                  get_address(retry->destination()) == get_address(attempt.destination());
+         });
+}
 
 PeerAttempts::PeerAttempts(const pb::Manifest& manifest, const IpPrefix& peer) {
   const auto is_peer = [&](const std::string& endpoint) {

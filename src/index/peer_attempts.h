@@ -8,6 +8,10 @@
 
 namespace callcap {
 
+inline bool is_answered(const pb::Attempt* attempt) { return attempt->final_status() / 100 == 2; }
+// `attempts` are all those of the call. Over TCP, a retry can have another source port.
+bool is_answered_challenge(const pb::Attempt& attempt, const std::vector<const pb::Attempt*>& attempts);
+
 // The attempts of a call that one peer sent or received. A carrier that refused a call has no part in what
 // the next carrier made of it.
 class PeerAttempts {

@@ -56,10 +56,6 @@ MergedRow merge_copies(const std::string& key, const std::vector<std::string_vie
   return row;
 }
 
-void keep_first_bound(std::string& bound, const std::string& other) {
-  if (!other.empty() && (bound.empty() || other < bound)) bound = other;
-}
-
 Timestamp find_retention_horizon(const std::vector<std::pair<ShardMask, pb::ReadRowsResponse>>& responses) {
   std::multimap<Timestamp, ShardMask> shards_by_horizon;
   for (const auto& [shards, response] : responses)
@@ -324,6 +320,21 @@ Task<StatusOr<pb::SearchResponse>> QuorumClient::search_calls(pb::SearchRequest 
   }
   co_return merge_search_responses(responses, request.limit());
 }
+
+template <typename Request, typename Response>
+Task<StatusOr<ShardResponses<Response>>> QuorumClient::query_all_shards(RpcMethod<Request, Response> method,
+                                                                        Request request) {
+  auto answers = co_await query_replicas(method, kAllShards, [&](ShardMask node_shards) {
+    request.set_shards(node_shards);
+    return request;
+  });
+  CO_RETURN_IF_ERROR(answers.failures.error);
+  co_return std::move(answers.responses);
+}
+template Task<StatusOr<ShardResponses<pb::ReadCallRecordsResponse>>> QuorumClient::query_all_shards(
+    std::remove_const_t<decltype(kReadCallRecords)>, pb::ReadCallRecordsRequest);
+template Task<StatusOr<ShardResponses<pb::ReadRollupsResponse>>> QuorumClient::query_all_shards(
+    std::remove_const_t<decltype(kReadRollups)>, pb::ReadRollupsRequest);
 
 ShardMask QuorumClient::choose_available_shard() {
   const ShardMask predicted_shards = predict_available_shards();

@@ -38,6 +38,9 @@ struct RowSet {
   std::vector<pb::Row> get_unreplicated_rows() const;
 };
 
+template <typename Response>
+using ShardResponses = std::vector<std::pair<ShardMask, Response>>;
+
 // Reads and writes rows on a majority of their replicas. It asks all replicas and returns with the first
 // majority. Used on the event loop only.
 class QuorumClient {
@@ -59,6 +62,11 @@ class QuorumClient {
   Task<RowSet> read_range(KeyRange range, ShardMask shards, size_t row_limit);
   // Merges the responses for the shards that have a quorum. Fails if none has.
   Task<StatusOr<pb::SearchResponse>> search_calls(pb::SearchRequest request);
+
+  // Returns each response with the shards for which it counts. Fails unless every shard has a quorum.
+  template <typename Request, typename Response>
+  Task<StatusOr<ShardResponses<Response>>> query_all_shards(RpcMethod<Request, Response> method,
+                                                            Request request);
 
   // Returns one shard, if possible one of predict_available_shards.
   ShardMask choose_available_shard();

@@ -152,6 +152,22 @@ Task<StatusOr<pb::SearchResponse>> Replica::answer_search(pb::SearchRequest requ
   co_return merged;
 }
 
+Task<StatusOr<pb::ReadRollupsResponse>> Replica::answer_rollups(pb::ReadRollupsRequest request) {
+  if (request.interval() <= 0) co_return absl::InvalidArgumentError("the interval is not positive");
+  std::set<Timestamp> unsealed_intervals;
+  CO_ASSIGN_OR_RETURN(auto response, co_await answer_query(request.epoch(), WorkerPool::kQuery, [&] {
+                        // A call moves from the unsealed legs to the rollups, so this order misses none.
+                        if (!request.counts_calls_only())
+                          unsealed_intervals = rows_.get_unsealed_legs().list_start_intervals(
+                              request.shards(), request.interval());
+                        return rows_.get_call_table().read_rollups(request);
+                      }));
+  response.set_node(context_.name);
+  response.mutable_unsealed_intervals()->Assign(unsealed_intervals.begin(), unsealed_intervals.end());
+  for (const TimeRange& range : lost_times_.get_ranges()) *response.add_lost_ranges() = to_proto(range);
+  co_return response;
+}
+
 Task<StatusOr<pb::WriteRowsResponse>> Replica::answer_write(pb::WriteRowsRequest request) {
   if (request.known_write_mark() != unverified_mark_)
     known_mark_ = std::max(known_mark_, request.known_write_mark());
@@ -192,6 +208,14 @@ void Replica::register_query_handlers() {
   });
   register_rpc(network, kSearchCalls,
                [this](pb::SearchRequest request) { return answer_search(std::move(request)); });
+  register_rpc(network, kReadCallRecords, [this](pb::ReadCallRecordsRequest request) {
+    // The rows with which a replica catches up are not late.
+    request.set_shards(request.shards() & current_shards_);
+    return answer_query(request.epoch(), WorkerPool::kQuery,
+                        [this, request] { return rows_.get_call_table().read_records(request); });
+  });
+  register_rpc(network, kReadRollups,
+               [this](pb::ReadRollupsRequest request) { return answer_rollups(std::move(request)); });
   register_rpc(network, kListDigests,
                [this](pb::ListDigestsRequest request) { return answer_listing(std::move(request)); });
   register_rpc(network, kExchangeState,

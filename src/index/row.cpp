@@ -147,6 +147,16 @@ ShardMask get_row_shards(std::string_view key) {
       get_shard(get_table(key) == Table::kLegs ? decode_key_integer(key, 1) : hash_text(key)));
 }
 
+std::vector<size_t> list_shards(ShardMask shards) {
+  std::vector<size_t> list;
+  for (; shards != 0; shards &= shards - 1) list.push_back(std::countr_zero(shards));
+  return list;
+}
+
+void keep_first_bound(std::string& bound, const std::string& other) {
+  if (!other.empty() && (bound.empty() || other < bound)) bound = other;
+}
+
 void append_value(std::string& values, std::string_view value) {
   append_varint(values, value.size());
   values.append(value);

@@ -16,6 +16,7 @@ enum class Table : char {
   kChangeLog = 'l',
   kMarkers = 'm',
   kMetadata = 'n',
+  kCalls = 'r',
   kSearch = 's',
   kExpiry = 'x',
 };
@@ -45,6 +46,10 @@ std::vector<std::string> list_recent_coverage_keys(std::string_view node, Timest
 bool is_valid_row_key(std::string_view key);
 // A coverage row belongs to all shards, and any other row to one.
 ShardMask get_row_shards(std::string_view key);
+
+std::vector<size_t> list_shards(ShardMask shards);
+// Lowers `bound` to `other`. An empty one is no bound.
+void keep_first_bound(std::string& bound, const std::string& other);
 
 void append_value(std::string& values, std::string_view value);
 // Appends `record` without its leg, which is in the row key.

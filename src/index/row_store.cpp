@@ -44,6 +44,7 @@ StatusOr<pb::RepairProgress> read_progress(KeyValueStore& store) {
 
 Status RowStore::open_store(Timestamp now) {
   ASSIGN_OR_RETURN(const std::vector<std::string> unsealed_keys, table_.open_table(now));
+  RETURN_IF_ERROR(calls_.open_table(now));
   std::vector<pb::Row> empty_rows;
   for (const std::string& key : unsealed_keys) {
     ASSIGN_OR_RETURN(const pb::Row row, table_.read_row(key));
@@ -110,6 +111,7 @@ void RowStore::apply_rows(std::span<const RowView> rows, Timestamp journal_file_
         rows.subspan(offset, std::min(kGroupRowCount, rows.size() - offset));
     const std::lock_guard lock(buffering_mutex_);
     unsealed_legs_.apply_rows(group, now);
+    calls_.add_rows(group);
     buffer_.add_rows(group, journal_file_id, now);
     ShardMask shards = 0;
     for (const RowView& row : group) {
@@ -130,7 +132,14 @@ StatusOr<bool> RowStore::remove_expired_data(Timestamp now) {
         table_.remove_stale_markers(std::bind_front(&UnsealedLegs::contains_leg, &unsealed_legs_)));
     marker_sweep_time_ = now;
   }
+  RETURN_IF_ERROR(calls_.remove_expired_calls(table_.get_expiry_horizon(now)));
   return table_.remove_expired_data(now);
+}
+
+std::vector<KeyRange> RowStore::take_erased_ranges() {
+  std::vector<KeyRange> ranges = table_.take_erased_ranges();
+  std::ranges::move(calls_.take_erased_ranges(), std::back_inserter(ranges));
+  return ranges;
 }
 
 StatusOr<bool> RowStore::flush_due_rows(Timestamp now) {
@@ -150,6 +159,7 @@ StatusOr<bool> RowStore::flush_due_rows(Timestamp now) {
 }
 
 Status RowStore::store_rows(const std::vector<pb::Row>& rows, Timestamp now) {
+  RETURN_IF_ERROR(calls_.apply_rows());
   const auto is_unsealed = [this](const LegId& leg) { return unsealed_legs_.contains_leg(leg); };
   if (buffer_.get_oldest_file_id() > last_replayed_file_id_) return table_.store_rows(rows, is_unsealed, now);
   // The journal also has values that were stored before the restart.
@@ -179,6 +189,9 @@ Status RowStore::quarantine_tables(Timestamp now) {
   salvage_reader_.reset();
   RETURN_IF_ERROR(store_.quarantine_data());
   coverage_cache_.invalidate_all_rows();
+  for (const pb::Row& row :
+       buffer_.get_rows(make_prefix_range(make_table_prefix(Table::kLegs)), kAllShards, SIZE_MAX))
+    calls_.add_rows(std::array{RowView{row.key(), row.values()}});
   return table_.open_table(now).status();
 }
 
@@ -208,7 +221,9 @@ StatusOr<std::optional<RangeSet>> RowStore::salvage_rows(Timestamp now) {
   for (pb::Row& row : rows) {
     // A buffered keep record must protect the row from expiry.
     row.mutable_values()->append(buffer_.get_values(row.key()));
-    unsealed_legs_.apply_rows(std::array{RowView{row.key(), row.values()}}, now);
+    const std::array views{RowView{row.key(), row.values()}};
+    unsealed_legs_.apply_rows(views, now);
+    calls_.add_rows(views);
   }
   RETURN_IF_ERROR(store_rows(rows, now));
   for (const pb::Row& row : rows) {
@@ -239,6 +254,7 @@ Status RowStore::remove_shards(ShardMask shards) {
     buffer_.remove_shards(shards);
     written_shards_ &= ~shards;
   }
+  calls_.forget_shards(shards);
   for (size_t shard = 0; shard < kShardCount; ++shard) {
     if (shards & get_shard_bit(shard)) RETURN_IF_ERROR(table_.remove_shard(shard));
   }
@@ -257,6 +273,12 @@ StatusOr<pb::Row> RowStore::read_uncached_row(const std::string& key) const {
   ASSIGN_OR_RETURN(pb::Row row, table_.read_row(key));
   merge_buffered_values(row, buffered);
   return row;
+}
+
+StatusOr<std::string> RowStore::read_unmerged_values(const std::string& key) const {
+  const std::string buffered = buffer_.get_values(key);
+  ASSIGN_OR_RETURN(const pb::Row row, table_.read_row(key));
+  return row.values() + buffered;
 }
 
 StatusOr<pb::ReadRowsResponse> RowStore::read_range(const KeyRange& range, size_t limit) const {

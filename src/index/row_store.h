@@ -1,5 +1,6 @@
 #pragma once
 
+#include "index/call_table.h"
 #include "index/journal.h"
 #include "index/row_cache.h"
 #include "index/row_table.h"
@@ -51,8 +52,8 @@ class RowStore {
   Status remove_shards(ShardMask shards);
   // The shards of the leg and catalog rows that were written or replayed, and not removed since.
   ShardMask get_written_shards() const { return written_shards_; }
-  std::vector<KeyRange> take_erased_ranges() { return table_.take_erased_ranges(); }
-  Status confirm_purges() { return table_.confirm_purges(); }
+  std::vector<KeyRange> take_erased_ranges();
+  Status confirm_purges() { return calls_.has_erased_ranges() ? absl::OkStatus() : table_.confirm_purges(); }
 
   // Reading. Returned rows are canonical, and those of a response are not empty.
   StatusOr<pb::Row> read_row(const std::string& key) const;
@@ -68,6 +69,7 @@ class RowStore {
   // Returns the values of `response` that this store lacks.
   StatusOr<pb::RowBatch> find_missing_values(const pb::ReadRowsResponse& response) const;
 
+  CallTable& get_call_table() { return calls_; }
   UnsealedLegs& get_unsealed_legs() { return unsealed_legs_; }
   size_t get_unsealed_leg_count() const { return unsealed_legs_.get_leg_count(); }
   size_t get_buffered_size() const { return buffer_.get_size(); }
@@ -75,6 +77,7 @@ class RowStore {
  private:
   void apply_rows(std::span<const RowView> rows, Timestamp journal_file_id, Timestamp now);
   Status store_rows(const std::vector<pb::Row>& rows, Timestamp now);
+  StatusOr<std::string> read_unmerged_values(const std::string& key) const;
   StatusOr<pb::Row> read_uncached_row(const std::string& key) const;
   StatusOr<pb::ReadRowsResponse> read_range(const KeyRange& range, size_t limit) const;
 
@@ -83,6 +86,7 @@ class RowStore {
   Journal journal_;
   WriteBuffer buffer_;
   RowTable table_;
+  CallTable calls_{store_, std::bind_front(&RowStore::read_unmerged_values, this)};
   mutable RowCache coverage_cache_;
   UnsealedLegs unsealed_legs_;
   // Repair skips the values that `buffer_` has, so `unsealed_legs_` must gain and lose a shard's rows with

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "index/call_table_keys.h"
 #include "index/chunk.h"
 #include "index/question_keys.h"
 #include "index/search_table.h"
@@ -44,12 +45,6 @@ std::string make_purge_key(std::string_view start) {
   return (make_table_prefix(Table::kMetadata) + "purge/").append(start);
 }
 
-// Saves `range` for a restart. It is widened, because the rest of a search key has a phone number.
-Mutation make_purge_entry(const KeyRange& range) {
-  return {Mutation::Kind::kPut, make_purge_key(range.start.substr(0, KeyValueStore::kPrefixSize)),
-          make_prefix_range(range.end.substr(0, KeyValueStore::kPrefixSize)).end};
-}
-
 // What storing a leg row needs to know of its records.
 struct LegRowSummary {
   Timestamp last_time = 0;
@@ -82,6 +77,19 @@ Timestamp get_retention_start(std::string_view key, std::string_view values, Tim
 }
 
 }  // namespace
+
+Mutation make_purge_entry(const KeyRange& range) {
+  return {Mutation::Kind::kPut, make_purge_key(range.start.substr(0, KeyValueStore::kPrefixSize)),
+          make_prefix_range(range.end.substr(0, KeyValueStore::kPrefixSize)).end};
+}
+
+Status remove_range(KeyValueStore& store, const KeyRange& range) {
+  bool is_empty = true;
+  RETURN_IF_ERROR(
+      store.scan_range(range, [&](std::string_view, std::string_view) { return is_empty = false; }));
+  return is_empty ? absl::OkStatus()
+                  : store.write_batch({{Mutation::Kind::kDeleteRange, range.start, range.end}});
+}
 
 struct RowTable::Update {
   Timestamp now = 0;
@@ -222,8 +230,8 @@ Status RowTable::remove_stale_markers(const LegPredicate& is_unsealed) {
 
 StatusOr<bool> RowTable::remove_expired_data(Timestamp now) {
   const Timestamp horizon = get_expiry_horizon(now);
-  RETURN_IF_ERROR(remove_range({make_log_key(0), make_log_key(get_log_horizon(now))}));
-  RETURN_IF_ERROR(remove_range(get_expired_search_range(horizon)));
+  RETURN_IF_ERROR(remove_range(store_, {make_log_key(0), make_log_key(get_log_horizon(now))}));
+  RETURN_IF_ERROR(remove_range(store_, get_expired_search_range(horizon)));
 
   pb::RowDigestList expired;
   Mutation queue_deletion = {Mutation::Kind::kDeleteRange, make_expiry_prefix(0)};
@@ -253,7 +261,8 @@ Status RowTable::remove_expired_coverage(Timestamp now) {
   ASSIGN_OR_RETURN(const RangeSet kept_days, list_kept_days());
   const RangeSet expired_days = kept_days.get_complement({0, first_needed_day});
   for (const TimeRange& days : expired_days.get_ranges())
-    RETURN_IF_ERROR(remove_range({make_coverage_key(days.start, ""), make_coverage_key(days.end, "")}));
+    RETURN_IF_ERROR(
+        remove_range(store_, {make_coverage_key(days.start, ""), make_coverage_key(days.end, "")}));
   first_unscanned_coverage_day_ = first_needed_day;
   return absl::OkStatus();
 }
@@ -275,8 +284,12 @@ StatusOr<RangeSet> RowTable::list_kept_days() const {
 }
 
 Status RowTable::remove_shard(size_t shard) {
-  const KeyRange legs = get_leg_range(shard);
-  std::vector<Mutation> mutations = {{Mutation::Kind::kDeleteRange, legs.start, legs.end}};
+  std::vector<Mutation> mutations;
+  for (const KeyRange& range : {get_leg_range(shard), make_prefix_range(make_call_table_prefix(shard))}) {
+    mutations.push_back({Mutation::Kind::kDeleteRange, range.start, range.end});
+    mutations.push_back(make_purge_entry(range));
+    erased_ranges_.push_back(range);
+  }
   RETURN_IF_ERROR(
       store_.scan_range(make_prefix_range(make_catalog_key("")), [&](std::string_view key, std::string_view) {
         if (get_row_shards(key) == get_shard_bit(shard))
@@ -284,22 +297,12 @@ Status RowTable::remove_shard(size_t shard) {
         return true;
       }));
   ASSIGN_OR_RETURN(mutations.emplace_back(), search_key_sweep_.add_shard(shard));
-  mutations.push_back(make_purge_entry(legs));
-  erased_ranges_.push_back(legs);
   return store_.write_batch(mutations);
 }
 
 Status RowTable::confirm_purges() {
-  return erased_ranges_.empty() ? remove_range(make_prefix_range(make_purge_key(""))) : absl::OkStatus();
-}
-
-// Writes no range deletion for an empty range, because each one slows reads until it is compacted.
-Status RowTable::remove_range(const KeyRange& range) {
-  bool is_empty = true;
-  RETURN_IF_ERROR(
-      store_.scan_range(range, [&](std::string_view, std::string_view) { return is_empty = false; }));
-  return is_empty ? absl::OkStatus()
-                  : store_.write_batch({{Mutation::Kind::kDeleteRange, range.start, range.end}});
+  return erased_ranges_.empty() ? remove_range(store_, make_prefix_range(make_purge_key("")))
+                                : absl::OkStatus();
 }
 
 StatusOr<pb::Row> RowTable::read_row(const std::string& key) const {

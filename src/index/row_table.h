@@ -10,6 +10,11 @@
 
 namespace callcap {
 
+// Saves `range` for a restart. It is widened, because the rest of a search key has a phone number.
+Mutation make_purge_entry(const KeyRange& range);
+// Writes no range deletion for an empty range, because each one slows reads until it is compacted.
+Status remove_range(KeyValueStore& store, const KeyRange& range);
+
 // The rows of a replica in its KeyValueStore, with their change log and expiry queue. A row is stored as
 // chunks: compressed sets of values, which a digest identifies. Methods block. Const methods are thread-safe,
 // and one thread at a time calls the others.
@@ -24,6 +29,8 @@ class RowTable {
   void set_retention(Duration retention) { retention_ = retention; }
   // While `is_enabled` is false, the table keeps and accepts the rows that are past the retention.
   void set_expiry_enabled(bool is_enabled) { is_expiry_enabled_ = is_enabled; }
+
+  Timestamp get_expiry_horizon(Timestamp now) const;
 
   // Checks the format version. Returns the keys of the rows that were unsealed when they were last stored.
   StatusOr<std::vector<std::string>> open_table(Timestamp now);
@@ -67,8 +74,6 @@ class RowTable {
   bool has_marker(Marker marker, std::string_view row_key) const;
   void set_marker(Marker marker, std::string_view row_key, bool is_set, Update& update) const;
   StatusOr<RangeSet> list_kept_days() const;
-  Status remove_range(const KeyRange& range);
-  Timestamp get_expiry_horizon(Timestamp now) const;
   Timestamp get_log_horizon(Timestamp now) const;
 
   KeyValueStore& store_;

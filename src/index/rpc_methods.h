@@ -1,5 +1,6 @@
 #pragma once
 
+#include "proto/call_queries.pb.h"
 #include "proto/index.pb.h"
 #include "proto/records.pb.h"
 #include "runtime/network.h"
@@ -11,6 +12,10 @@ inline constexpr RpcMethod<pb::WriteRowsRequest, pb::WriteRowsResponse> kPublish
                                                                                      RpcDelivery::kDeferred};
 inline constexpr RpcMethod<pb::ReadRowsRequest, pb::ReadRowsResponse> kReadRows{"index.read_rows"};
 inline constexpr RpcMethod<pb::SearchRequest, pb::SearchResponse> kSearchCalls{"index.search_calls"};
+inline constexpr RpcMethod<pb::ReadCallRecordsRequest, pb::ReadCallRecordsResponse> kReadCallRecords{
+    "index.read_call_records"};
+inline constexpr RpcMethod<pb::ReadRollupsRequest, pb::ReadRollupsResponse> kReadRollups{
+    "index.read_rollups"};
 inline constexpr RpcMethod<pb::ListDigestsRequest, pb::ListDigestsResponse> kListDigests{
     "index.list_digests"};
 inline constexpr RpcMethod<pb::ExchangeStateRequest, pb::ReplicaState> kExchangeState{"index.exchange_state"};

@@ -8,7 +8,7 @@
 
 #include "base/number_matching.h"
 #include "base/time_units.h"
-#include "findings/media_path.h"
+#include "findings/stream_records.h"
 #include "index/number_query.h"
 #include "index/peer_attempts.h"
 #include "index/row.h"
@@ -99,29 +99,10 @@ std::string make_text_term(char kind, std::string text) {
   return kind + absl::AsciiStrToLower(text);
 }
 
-void add_codec_terms(const pb::Manifest& manifest, std::set<std::string>& terms) {
-  for (const pb::MediaHop& hop : manifest.media_path()) {
-    for (const std::string& codec : list_codecs(hop)) terms.insert(make_text_term(kCodecKind, codec));
-  }
-  for (const pb::Record& record : manifest.streams()) {
-    if (record.stream().has_fax()) terms.insert(make_text_term(kCodecKind, "T.38"));
-  }
-}
-
 using Attempts = std::vector<const pb::Attempt*>;
 
 void append_attempts(const pb::LegRecord& leg, Attempts& attempts) {
   for (const pb::Attempt& attempt : leg.attempts()) attempts.push_back(&attempt);
-}
-
-// `attempts` are all those of the call. Over TCP, a retry can have another source port.
-bool is_answered_challenge(const pb::Attempt& attempt, const Attempts& attempts) {
-  return (attempt.final_status() == 401 || attempt.final_status() == 407) &&
-         std::ranges::any_of(attempts, [&](const pb::Attempt* retry) {
-           return retry->start() > attempt.start() &&
-                  get_address(retry->source()) == get_address(attempt.source()) &&
-                  get_address(retry->destination()) == get_address(attempt.destination());
-         });
 }
 
 std::string make_status_term(const pb::Attempt& attempt, const Attempts& attempts) {
@@ -247,8 +228,7 @@ KeyTerm make_address_key(const std::string& quality_term, const std::string& con
 
 }  // namespace
 
-pb::SearchEntry make_search_entry(const pb::Manifest& manifest) {
-  const CallSummary summary = make_call_summary(manifest);
+pb::SearchEntry make_search_entry(const pb::Manifest& manifest, const CallSummary& summary) {
   std::set<std::string> terms;
   Attempts attempts;
   for (const pb::ManifestLeg& leg : manifest.legs()) append_attempts(leg.state(), attempts);
@@ -257,7 +237,7 @@ pb::SearchEntry make_search_entry(const pb::Manifest& manifest) {
   if (summary.state == pb::Manifest::SEALED)
     terms.insert(fmt::format("{}{:.1f}", kDurationKind, to_seconds(summary.end - summary.start)));
   add_audio_terms(summary, terms);
-  add_codec_terms(manifest, terms);
+  for (const std::string& codec : summary.codecs) terms.insert(make_text_term(kCodecKind, codec));
   return make_entry(manifest.start(), terms);
 }
 

@@ -15,7 +15,10 @@ inline constexpr size_t kSearchPositionSize = 24;
 inline constexpr int kMinWorstMosTenths = 10;
 inline constexpr int kMaxWorstMosTenths = 39;
 
-pb::SearchEntry make_search_entry(const pb::Manifest& manifest);
+pb::SearchEntry make_search_entry(const pb::Manifest& manifest, const CallSummary& summary);
+inline pb::SearchEntry make_search_entry(const pb::Manifest& manifest) {
+  return make_search_entry(manifest, make_call_summary(manifest));
+}
 // `record` has a LegRecord or a ShedRecord.
 pb::SearchEntry make_search_entry(const pb::Record& record);
 std::set<std::string> list_entry_nodes(const pb::SearchEntry& entry);

@@ -181,6 +181,16 @@ bool UnsealedLegs::contains_leg(const LegId& leg) const {
   return legs_.contains(leg);
 }
 
+std::set<Timestamp> UnsealedLegs::list_start_intervals(ShardMask shards, Duration interval) const {
+  std::set<Timestamp> intervals;
+  const std::lock_guard lock(mutex_);
+  for (const auto& [id, leg] : legs_) {
+    if (leg.has_parent || !(get_leg_shard(id) & shards)) continue;
+    for (const Start& start : leg.starts) intervals.insert(start.time / interval * interval);
+  }
+  return intervals;
+}
+
 size_t UnsealedLegs::get_leg_count() const {
   const std::lock_guard lock(mutex_);
   return legs_.size();

@@ -36,6 +36,9 @@ class UnsealedLegs {
   // `request`.
   std::vector<std::string> find_positions(const pb::SearchRequest& request) const;
 
+  // Returns the multiples of `interval` that precede the starts of the legs without a parent in `shards`.
+  std::set<Timestamp> list_start_intervals(ShardMask shards, Duration interval) const;
+
  private:
   // Each node has its own start time for a leg.
   struct Start {

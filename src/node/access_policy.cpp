@@ -45,6 +45,8 @@ constexpr std::pair<std::string_view, RoleMask> kRequiredRoles[] = {
     {kRebuildChunk.name, kStoreRole},
     {kReadRows.name, kStoreRole | kIndexRole | kApiRole},
     {kSearchCalls.name, kApiRole},
+    {kReadCallRecords.name, kApiRole},
+    {kReadRollups.name, kApiRole | kIndexRole},
     {kListDigests.name, kIndexRole},
     {kExchangeState.name, kIndexRole},
     {kKeepBlock.name, kIndexRole},
@@ -61,8 +63,9 @@ constexpr std::pair<std::string_view, RoleMask> kRequiredRoles[] = {
 
 // These requests or their responses carry packets, block keys or numbers. Any node can write to etcd, so only
 // the destination's certificate shows that it has the role.
-constexpr std::string_view kIndexMethods[] = {kWriteRows.name, kReadRows.name, kSearchCalls.name,
-                                              kListDigests.name, kExchangeState.name};
+constexpr std::string_view kIndexMethods[] = {kWriteRows.name,   kReadRows.name,      kSearchCalls.name,
+                                              kListDigests.name, kExchangeState.name, kReadCallRecords.name,
+                                              kReadRollups.name};
 constexpr std::string_view kStoreMethods[] = {
     kWriteMirror.name,    kGetLogTail.name, kReadMirror.name,  kWriteFragments.name, kAppendPiece.name,
     kReadChunkRange.name, kReadPieces.name, kCheckChunks.name, kRebuildChunk.name,   kKeepBlock.name};

@@ -13,6 +13,8 @@ RULES = {rule["alert"]: rule for group in yaml.safe_load(RULES_FILE.read_text())
 # Longer than any rule's range plus its `for` duration.
 PHASE_MINUTES = 70
 
+CARRIER = 'peer="198.18.0.9",direction="outbound"'
+
 # A counter's value is its increase per minute. Metrics that are not listed are 0.
 HEALTHY_METRICS = {
     "up": 1,
@@ -29,6 +31,12 @@ HEALTHY_METRICS = {
     "callcap_sniffer_publish_lag_seconds": 11,
     "callcap_index_sealed_calls_total": 1000,
     "callcap_index_calls_with_gaps_total": 9,
+    f"callcap_peer_attempts {CARRIER}": 100,
+    f"callcap_peer_answered_attempts {CARRIER}": 6,
+    f'callcap_peer_attempts_by_status {CARRIER},status="5xx"': 29,
+    f"callcap_peer_rated_calls {CARRIER}": 100,
+    f"callcap_peer_poor_audio_calls {CARRIER}": 19,
+    'callcap_node_rated_calls node="relay"': 100,
     "callcap_retention_seconds": 1000,
     "callcap_store_write_bytes_per_second": 10,
     "callcap_store_stored_bytes": 10_000,
@@ -50,6 +58,10 @@ METRIC_FAULTS = {
     "CallcapPacketsDropped": [{"callcap_sniffer_dropped_packets_total": 1}],
     "CallcapPublishLag": [{"callcap_sniffer_publish_lag_seconds": 19}],
     "CallcapCallsWithGaps": [{"callcap_index_calls_with_gaps_total": 12}],
+    "CallcapPeerFailing": [{f'callcap_peer_attempts_by_status {CARRIER},status="none"': 2}],
+    "CallcapPeerNotAnswering": [{f"callcap_peer_answered_attempts {CARRIER}": 4}],
+    "CallcapPeerPoorAudio": [{f"callcap_peer_poor_audio_calls {CARRIER}": 21}],
+    "CallcapNodePoorAudio": [{'callcap_node_poor_audio_calls node="relay"': 21}],
     "CallcapSlowFetch": [{"callcap_api_slow_fetches_total": 1}],
     "CallcapFetchUnavailable": [{"callcap_api_unavailable_total": 1}],
     "CallcapSheddingCalls": [{"callcap_sniffer_shed_calls_total": 1}],
@@ -93,7 +105,7 @@ def test_rule_fires_only_during_its_fault(alert_name, fault_metrics, tmp_path):
         values = [value, fault_metrics.get(metric, value), value]
         series.append(make_series(metric, "faulty", values))
         # All API nodes report the state of another node.
-        is_shared = metric.startswith("callcap_cluster_")
+        is_shared = metric.startswith(("callcap_cluster_", "callcap_peer_"))
         series.append(make_series(metric, "healthy", values if is_shared else [value] * 3))
     expectations = [make_expectation(0, []), make_expectation(1, [alert_name]), make_expectation(2, [])]
     run_rule_test(series, expectations, tmp_path)

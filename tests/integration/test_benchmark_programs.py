@@ -22,12 +22,16 @@ LIBRARY_PROGRAMS = {
     "dump_compression_benchmark": ([], "cpu_time"),
     "transport_benchmark": (["--benchmark_filter=/200/"], "cpu_time"),
 }
+LIVE_PROGRAMS = ("hook_benchmark", "index_benchmark", "call_records_benchmark")
 # For each other program: its arguments, and patterns for figures that must be positive.
 TEXT_PROGRAMS = {
     "tracker_benchmark": ([], [r"(\d+) packets", r"(\d+) records", r"(\d+) peer items"]),
     "index_benchmark": (
         ["--prefill-calls=1000", "--call-rate=20", "--warmup-seconds=1", "--phase-seconds=1"],
         [r"(\d+) bytes per call", r"(\d+) records/s", r"(\d+) queries", r"(\d+) rows copied"]),
+    "call_records_benchmark": (
+        ["--calls=1000", "--days=2", "--rollup-shards=1", "--repetitions=1"],
+        [r"(\d+) bytes in the seal", r"(\d+) calls/s", r"(\d+) rows"]),
     "width_simulation": ([], [r"(\d+) appends per stripe", r"(\d+) reads", r"rebuilds ([\d.]+) MB/s"]),
     "churn_simulation": ([64, 10], [r"takes ([\d.]+)", r"(\d+) with a restart", r"reads ([\d.]+) bytes"]),
     "repair_benchmark": ([], [r"rebuilds ([\d.]+) MB/s"]),
@@ -68,7 +72,7 @@ def test_each_measurement_has_a_result(name, tmp_path):
 
 
 @pytest.mark.parametrize("name", [
-    pytest.param(name, marks=[pytest.mark.live] if name in ("hook_benchmark", "index_benchmark") else [])
+    pytest.param(name, marks=[pytest.mark.live] if name in LIVE_PROGRAMS else [])
     for name in TEXT_PROGRAMS])
 def test_each_figure_is_positive(name):
     arguments, patterns = TEXT_PROGRAMS[name]

@@ -26,7 +26,7 @@ std::vector<Step> make_steps() {
   std::map<int64_t, std::vector<pb::Record>> records;
   for (int64_t index = 0; index < kCallCount; ++index) {
     SyntheticCall call = make_synthetic_call(index, kFirstStart + index * kSecond / kCallRate);
-    for (const pb::Record& record : make_seal_records(call))
+    for (const pb::Record& record : list_seal_records(seal_synthetic_call(call)))
       records[record.seal().sealed_at() / kBatchInterval].push_back(record);
     for (auto& [time, record] : call.records) records[time / kBatchInterval].push_back(std::move(record));
   }

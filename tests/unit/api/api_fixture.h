@@ -40,6 +40,8 @@ class FakeIndex : public IndexClient {
     last_query = query;
     co_return SearchPage{{{.id = "call1", .finding_kinds = {"no_audio"}}}, "next"};
   }
+  Task<StatusOr<ExportPage>> export_calls(ExportQuery /*query*/) override { co_return ExportPage(); }
+  Task<StatusOr<Statistics>> read_statistics(StatisticsQuery /*query*/) override { co_return Statistics(); }
   Task<StatusOr<std::vector<NodeCoverage>>> get_coverage() override { co_return coverage; }
   Task<Status> keep_call(pb::Manifest /*manifest*/, std::vector<pb::Record> kept_fragments) override {
     calls.at(0).set_is_kept(true);
