@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/range_algebra.h"
 #include "findings/media_path_json.h"
 #include "records/conversions.h"
 
