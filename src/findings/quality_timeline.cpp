@@ -17,6 +17,15 @@ RangeSet find_broken_times(const pb::Manifest& manifest, const pb::MediaHop& hop
   return times.is_empty() ? RangeSet(from_proto(hop.range())) : times;
 }
 
+// A stream's first and last window are partial. Returns a whole one with the same share of damage.
+pb::QualityWindow extend_window(pb::QualityWindow window, TimeRange range) {
+  // In a shorter time, one lost packet would dominate.
+  const double factor = static_cast<double>(kQualityWindowDuration) / std::max(kSecond, range.end - range.start);
+  window.set_lost_count(factor * window.lost_count());
+  window.set_late_duration(factor * window.late_duration());
+  return window;
+}
+
 }  // namespace
 
 std::vector<QualityPeriod> make_quality_timeline(const pb::Manifest& manifest, const pb::MediaHop& hop) {
@@ -46,7 +55,7 @@ std::vector<QualityPeriod> make_quality_timeline(const pb::Manifest& manifest, c
     } else if (overlaps_window(broken_times)) {
       period.state = kBroken;
     } else if (const auto window = windows.find(start); window != windows.end()) {
-      period.window = window->second;
+      period.window = extend_window(window->second, intersect_ranges(whole, from_proto(hop.range())));
     } else if (!overlaps_window(active_times)) {
       period.state = kNoPackets;
     } else if (lacks_windows) {

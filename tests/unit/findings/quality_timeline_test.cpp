@@ -49,6 +49,13 @@ TEST_F(QualityTimelineTest, GapIsUnknownAlsoAfterTheLastCapturedPacket) {
                           std::pair(30, kNoPackets), std::pair(35, kMeasured), std::pair(60, kUnknown)));
 }
 
+TEST_F(QualityTimelineTest, PartialWindowHasTheLossOfItsOwnDuration) {
+  pb::QualityWindow& window = *hop.mutable_received()->add_windows();
+  window.set_start(kDay);
+  window.set_lost_count(20);
+  EXPECT_EQ(make_quality_timeline(manifest, hop).front().window.lost_count(), 25);
+}
+
 TEST_F(QualityTimelineTest, LossWithoutWindowsIsNotShownAsFlawless) {
   hop.mutable_received()->set_network_lost_count(100);
   EXPECT_THAT(list_periods(),
