@@ -59,8 +59,8 @@ export function createQualityCard(manifest, playAudio) {
     const row = [createHtml('span', {class: `legend ${hop.direction}`}, `${index + 1}: ${hop.source} → ${hop.destination}`),
       drawTrack(hop, index + 1, bars, 'measurements')];
     const rtcp = hop.receiver_rtcp;
-    if (!rtcp?.report_block_count) return row;
-    const reports = [drawBar(rtcp, 'fine', 'the receiver reports no loss', 0.15), ...rtcp.loss_intervals.map((interval) =>
+    if (!rtcp?.end) return row;
+    const reports = [drawBar({...rtcp, end: rtcp.end}, 'fine', 'the receiver reports no loss', 0.15), ...rtcp.loss_intervals.map((interval) =>
       drawBar(interval, 'reported', `the receiver reports ${interval.lost_count} lost packets`,
         Math.min(1, 0.4 + interval.lost_count / (getSecondsBetween(interval.start, interval.end) * 25))))];
     return [...row, createHtml('small', {class: 'muted'}, 'RTCP of its receiver'), drawTrack(hop, index + 1, reports, 'reports')];

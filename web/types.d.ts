@@ -67,7 +67,7 @@ interface MediaHop {
   reported?: {loss_percent: number; mos: number | null};
   receiver_rtcp: {
     start: string;
-    end: string;
+    end: string | null;
     report_count: number;
     report_block_count: number;
     cumulative_lost: number;

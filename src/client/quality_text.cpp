@@ -22,7 +22,7 @@ TimeRange get_range(const Json& object) {
 
 // A report's interval counts in proportion to its overlap with `range`.
 std::string describe_reported_loss(const Json& rtcp, TimeRange range) {
-  if (rtcp.is_null() || rtcp.at("report_block_count") == 0 || !get_range(rtcp).overlaps(range)) return "";
+  if (rtcp.is_null() || !get_range(rtcp).overlaps(range)) return "";
   double lost_count = 0;
   for (const Json& interval : rtcp.at("loss_intervals")) {
     const TimeRange reported = get_range(interval);

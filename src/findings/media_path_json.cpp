@@ -84,7 +84,7 @@ Json make_rtcp_json(const pb::MediaHop& hop) {
         interval.lost_count();
   // The first report is about the time before it.
   return {{"start", format_time(range.start - kQualityWindowDuration)},
-          {"end", format_time(range.end)},
+          {"end", rtcp.reception_time() == 0 ? Json() : Json(format_time(rtcp.reception_time()))},
           {"report_count", rtcp.report_count()},
           {"report_block_count", rtcp.report_block_count()},
           {"cumulative_lost", rtcp.cumulative_lost()},
