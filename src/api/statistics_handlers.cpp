@@ -7,6 +7,7 @@
 #include "api/call_record_format.h"
 #include "api/handlers.h"
 #include "api/statistics_json.h"
+#include "base/time_units.h"
 #include "index/call_table_keys.h"
 #include "records/conversions.h"
 
@@ -30,11 +31,11 @@ StatusOr<Duration> parse_interval(std::string text) {
   if (absl::Duration duration; absl::ParseDuration(text, &duration)) {
     seconds = absl::ToDoubleSeconds(duration);
   } else if (text.ends_with('d') && absl::SimpleAtod(text.substr(0, text.size() - 1), &seconds)) {
-    seconds *= kDay / kSecond;
+    seconds *= to_seconds(kDay);
   } else if (!absl::SimpleAtod(text, &seconds)) {
     seconds = 0;
   }
-  if (seconds >= 1 && seconds <= kMaxDayCount * (kDay / kSecond) && seconds == std::round(seconds))
+  if (seconds >= 1 && seconds <= kMaxDayCount * to_seconds(kDay) && seconds == std::round(seconds))
     return static_cast<Duration>(seconds) * kSecond;
   return absl::InvalidArgumentError(
       fmt::format("interval is \"{}\", expected whole seconds such as 30s, 5m, 1h or 1d", text));

@@ -20,7 +20,8 @@ RangeSet find_broken_times(const pb::Manifest& manifest, const pb::MediaHop& hop
 // A stream's first and last window are partial. Returns a whole one with the same share of damage.
 pb::QualityWindow extend_window(pb::QualityWindow window, TimeRange range) {
   // In a shorter time, one lost packet would dominate.
-  const double factor = static_cast<double>(kQualityWindowDuration) / std::max(kSecond, range.end - range.start);
+  const double factor =
+      static_cast<double>(kQualityWindowDuration) / std::max(kSecond, range.end - range.start);
   window.set_lost_count(factor * window.lost_count());
   window.set_late_duration(factor * window.late_duration());
   return window;
