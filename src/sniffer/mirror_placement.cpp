@@ -6,11 +6,12 @@
 #include "correlate/log_version.h"
 
 namespace callcap {
+namespace {
 
-std::vector<std::string> rank_mirror_candidates(const ClusterView& view, std::string_view owner,
+std::vector<std::string> rank_pool_nodes(const ClusterView& view, const StorePool& pool, std::string_view owner,
                                                 std::string_view owner_failure_domain) {
   // The ring is in hash order, because nodes with consecutive names often share a failure domain.
-  std::vector<const pb::NodeInfo*> ring = view.get_store_pool(owner).get_nodes();
+  std::vector<const pb::NodeInfo*> ring = pool.get_nodes();
   const std::string_view site = view.get_site(owner);
   size_t sniffer_rank = 0;
   for (const pb::NodeInfo& node : view.get_nodes()) {
@@ -31,6 +32,20 @@ std::vector<std::string> rank_mirror_candidates(const ClusterView& view, std::st
   std::vector<std::string> candidates;
   for (const pb::NodeInfo* node : ring) {
     if (node->failure_domain() != owner_failure_domain) candidates.push_back(node->name());
+  }
+  return candidates;
+}
+
+}  // namespace
+
+std::vector<std::string> rank_mirror_candidates(const ClusterView& view, std::string_view owner,
+                                                std::string_view owner_failure_domain) {
+  std::vector<std::string> candidates =
+      rank_pool_nodes(view, view.get_store_pool(owner), owner, owner_failure_domain);
+  for (const StorePool& pool : view.get_store_pools().get_fallback_pools(view.get_site(owner))) {
+    for (std::string& node : rank_pool_nodes(view, pool, owner, owner_failure_domain)) {
+      if (std::ranges::count(candidates, node) == 0) candidates.push_back(std::move(node));
+    }
   }
   return candidates;
 }

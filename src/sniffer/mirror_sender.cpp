@@ -54,7 +54,11 @@ bool MirrorSender::is_slow(const Session& session) const {
 
 bool MirrorSender::must_be_replaced(const Session& session) const {
   return is_slow(session) || is_in_maintenance(context_, session.node) ||
-         !context_.membership.get_view()->get_store_pool(context_.name).contains_node(session.node);
+         (!is_in_pool(session.node) && std::ranges::count(list_usable_mirrors(), session.node) == 0);
+}
+
+bool MirrorSender::is_in_pool(const std::string& node) const {
+  return context_.membership.get_view()->get_store_pool(context_.name).contains_node(node);
 }
 
 void MirrorSender::update_sessions(const LogChunk& next_chunk) {
@@ -192,10 +196,17 @@ pb::CopyActionResponse::Action MirrorSender::get_copy_action(const pb::CopyActio
                                                                 : pb::CopyActionResponse::KEEP;
 }
 
-std::optional<std::string> MirrorSender::choose_mirror() const {
+std::vector<std::string> MirrorSender::list_usable_mirrors() const {
   std::vector<std::string> candidates =
       rank_mirror_candidates(*context_.membership.get_view(), context_.name, context_.failure_domain);
   std::erase_if(candidates, [&](const std::string& node) { return context_.peers.is_suspected(node); });
+  if (!candidates.empty() && is_in_pool(candidates.front()))
+    std::erase_if(candidates, [&](const std::string& node) { return !is_in_pool(node); });
+  return candidates;
+}
+
+std::optional<std::string> MirrorSender::choose_mirror() const {
+  const std::vector<std::string> candidates = list_usable_mirrors();
   if (candidates.empty()) return std::nullopt;
   const Timestamp now = context_.loop.get_monotonic_time();
   return *std::ranges::min_element(candidates, {}, [&](const std::string& node) {

@@ -44,6 +44,9 @@ class MirrorSender {
     size_t waiting_size = 0;  // Of those after it.
   };
 
+  bool is_in_pool(const std::string& node) const;
+  // Returns the reachable candidates. Those of a fallback pool count only if the node's own pool has none.
+  std::vector<std::string> list_usable_mirrors() const;
   std::optional<std::string> choose_mirror() const;
   bool is_slow(const Session& session) const;
   bool must_be_replaced(const Session& session) const;
