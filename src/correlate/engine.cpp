@@ -153,6 +153,13 @@ class Engine::Implementation : public EngineCore {
         add_skipped_message(message);
         return true;
       }
+      case ControlType::kDiscard: {
+        Endpoint endpoint;
+        TimeRange range;
+        if (!read_fields(endpoint, range)) return false;
+        add_discard(endpoint, range);
+        return true;
+      }
       case ControlType::kInterface: {
         CaptureInterface interface;
         if (!read_fields(interface.name, interface.link_type)) return false;

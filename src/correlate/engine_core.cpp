@@ -26,6 +26,11 @@ constexpr size_t kUnmatchedPercent = 75;
 // get this share of the memory in addition to the calls' peak, up to a total of kMaxUnmatchedLimitPercent.
 constexpr size_t kUnmatchedMediaPercent = 20;
 constexpr size_t kMaxUnmatchedLimitPercent = 95;
+// A flood that has filled its share leaves this one to the first packets of other media streams.
+constexpr size_t kNewStreamPercent = 85;
+constexpr uint64_t kNewStreamPacketCount = 150;
+// Per tick. Beyond it, a discarded packet is a loss on every port without a filter.
+constexpr size_t kMaxDiscardedEndpointCount = 64;
 // A node admits no new call while a table is this full.
 constexpr size_t kAdmissionPercent = 95;
 // Of the undecided packets in a checkpoint, which the mirror must acknowledge within one write timeout.
@@ -249,11 +254,12 @@ void EngineCore::log_packet(const Observation& observation) {
   log_.append_verbatim(track->second, state_.now, observation.frame);
 }
 
-bool EngineCore::exceeds_memory(size_t percent, StreamKind kind) const {
+bool EngineCore::exceeds_memory(size_t percent, StreamKind kind, bool is_new_stream) const {
   const size_t percent_size = state_.options.memory_limit / 100;
   size_t limit = percent_size * percent;
   if (percent == 100) return get_buffered_byte_count() > limit;
   if (kind != StreamKind::kUdp) {
+    if (is_new_stream) limit = percent_size * kNewStreamPercent;
     limit = std::clamp(matched_bytes_.get_peak_byte_count() + percent_size * kUnmatchedMediaPercent, limit,
                        percent_size * kMaxUnmatchedLimitPercent);
   }
@@ -263,7 +269,7 @@ bool EngineCore::exceeds_memory(size_t percent, StreamKind kind) const {
 bool EngineCore::admit_media(const StreamKey& key) {
   const Stream* stream = state_.streams.find_stream(key);
   const auto exceeds_limits = [&](size_t percent) {
-    return exceeds_memory(percent, key.kind) ||
+    return exceeds_memory(percent, key.kind, !stream || stream->counters.packet_count < kNewStreamPacketCount) ||
            log_.get_track_count() > log_format::kMaxTrackCount / 200 * percent ||
            (!stream && !state_.streams.has_capacity(key, percent));
   };
@@ -277,11 +283,26 @@ bool EngineCore::admit_media(const StreamKey& key) {
       discards_.add_discard(endpoint, {.range = {state_.now, state_.now + 1}});
     return false;
   }
+  ++state_.statistics.discarded_packet_count;
+  if (!is_matched && log_discard(key)) return false;
   if (!overload_loss_) overload_loss_ = {CaptureLoss::Scope::kUnmatched, {state_.now, 0}};
   if (is_matched) overload_loss_->scope = CaptureLoss::Scope::kMedia;
   overload_loss_->range.end = state_.now + 1;
-  ++state_.statistics.discarded_packet_count;
   return false;
+}
+
+bool EngineCore::log_discard(const StreamKey& key) {
+  const auto add_endpoint = [&](const Endpoint& endpoint) {
+    if (discarded_endpoints_.contains(endpoint)) return true;
+    if (discarded_endpoints_.size() == kMaxDiscardedEndpointCount) return false;
+    discarded_endpoints_.insert(endpoint);
+    const TimeRange range = {state_.now, get_next_tick(state_.now)};
+    log_control(log_format::ControlType::kDiscard, endpoint, range);
+    add_discard(endpoint, range);
+    return true;
+  };
+  // A party can send to a port only after an SDP, or a packet of this node, has named it.
+  return add_endpoint(key.destination) && (key.direction == Direction::kIngress || add_endpoint(key.source));
 }
 
 void EngineCore::drain_tracker() {
@@ -434,6 +455,7 @@ void EngineCore::advance_time(Timestamp time) {
 }
 
 void EngineCore::run_tick(Timestamp time) {
+  discarded_endpoints_.clear();
   matched_bytes_.count_tracks(log_.get_tracks());
   if (get_slice(time) != get_slice(state_.now)) finish_slice(get_slice(time));
   state_.now = time;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "correlate/address_table.h"
 #include "correlate/attributor.h"
 #include "correlate/matched_byte_counter.h"
@@ -28,6 +30,8 @@ class EngineCore {
   void add_peer_update(const pb::PeerUpdate& update);
   void add_capture_loss(const CaptureLoss& loss);
   void add_skipped_message(const SkippedMessage& message);
+  // A binding of `endpoint` that includes `range` gets a gap.
+  void add_discard(const Endpoint& endpoint, const TimeRange& range) { discards_.add_discard(endpoint, {range}); }
   void advance_time(Timestamp time);
   void finish_input();
   // Makes the later log entries independent of the earlier ones.
@@ -80,7 +84,9 @@ class EngineCore {
   bool admit_media(const StreamKey& key);
   size_t get_buffered_byte_count() const { return log_.get_byte_count() + cutter_.get_byte_count(); }
   // Below 100 percent, the memory that the calls in progress will need counts as used.
-  bool exceeds_memory(size_t percent, StreamKind kind) const;
+  bool exceeds_memory(size_t percent, StreamKind kind, bool is_new_stream = false) const;
+  // Notes the endpoints of a packet that admit_media drops. Returns false if this tick has had too many.
+  bool log_discard(const StreamKey& key);
   void apply_signaling_losses();
   void drain_tracker();
   void drain_cutter();
@@ -116,6 +122,7 @@ class EngineCore {
   SharedAddressMonitor shared_addresses_{state_};
   std::map<log_format::TrackDefinition, uint32_t> signaling_tracks_;  // In the log of the current slice.
   std::optional<CaptureLoss> overload_loss_;
+  absl::flat_hash_set<Endpoint> discarded_endpoints_;  // In the current tick.
   std::vector<TimeRange> future_signaling_losses_;
   Timestamp complete_until_ = 0;
   TcpMediaTable tcp_media_;

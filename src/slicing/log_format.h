@@ -32,6 +32,7 @@ enum class ControlType : uint8_t {
   kClockOffset,
   kDecryptionFailure,
   kSkippedMessage,
+  kDiscard,
 };
 
 inline constexpr uint32_t kMaxTrackCount = 1 << 24;

@@ -648,19 +648,51 @@ TEST(FailureTest, UdpFloodLeavesTheMemoryThatEstablishedCallsNeed) {
   for (const Call& call : calls) expect_exact_call(fabric, call);
 }
 
-// Expected to fail: a known issue.
-TEST(FailureTest, CallThatIsAdmittedWhileAFloodFillsTheMemoryHasNoGap) {
-  Fabric fabric(Fabric::Layout::kCluster, 2 << 20);
-  const Call call = make_call(1);
+// For 6 s, `get_port` gives the relay's port of each packet. `call` starts at 4 s.
+void flood_relay(Fabric& fabric, const Call& call, bool is_rtp, const std::function<int(int)>& get_port) {
   fabric.send_call(4, 10, call, 10);
   for (int index = 0; index < 6000; ++index) {
-    fabric.send_udp(index * 0.001, {{make_endpoint("198.19.9.9", 1 + index % 10), make_endpoint(kRelay, 53)}},
-                    Bytes(1400, 99), "");
+    Bytes payload = is_rtp ? make_rtp_packet(7, index, 1) : Bytes();
+    payload.resize(1400, 99);
+    const Endpoint source = make_endpoint("198.19.9.9", is_rtp ? 1 : 1 + index % 10);
+    fabric.send_udp(index * 0.001, {{source, make_endpoint(kRelay, get_port(index))}}, payload, "");
   }
+}
+
+TEST(FailureTest, CallThatIsAdmittedWhileAFloodFillsTheMemoryHasNoGap) {
+  for (const bool is_rtp : {false, true}) {
+    Fabric fabric(Fabric::Layout::kCluster, 2 << 20);
+    flood_relay(fabric, make_call(1), is_rtp, [](int) { return 53; });
+    fabric.run_until(30);
+    EXPECT_GT(fabric.get_node(kRelay).engine->get_statistics().discarded_packet_count, 1000);
+    expect_exact_call(fabric, make_call(1));
+  }
+}
+
+TEST(FailureTest, CallHasAGapForItsPacketThatAFloodDisplaces) {
+  Fabric fabric(Fabric::Layout::kCluster, 2 << 20);
+  const Call call = make_call(1);
+  flood_relay(fabric, call, /*is_rtp=*/false, [](int) { return 53; });
+  fabric.send_udp(4.301, {{call.caller_public, call.access}}, Bytes(40, 99), call.id);
+  Engine& relay = *fabric.get_node(kRelay).engine;
+  relay.advance_time(get_time(0));
+  relay.take_log_batch();
+  const auto replayed = *Engine::restore_checkpoint(as_text(relay.save_checkpoint().get_view()));
   fabric.run_until(30);
-  const CallResult result = fabric.check_call(call);
-  EXPECT_EQ(result.foreign_count + result.lost_count, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.withheld_count, 0), "withheld_count");
+  expect_call_with_gaps(fabric, call);
+
+  for (const SharedBytes& piece : relay.take_log_batch()) ASSERT_TRUE(replayed->replay_log_batch(piece).ok());
+  EXPECT_TRUE(std::ranges::any_of(replayed->take_output().records, &pb::Record::has_gap));
+}
+
+// Expected to fail: a known issue.
+TEST(FailureTest, KnownIssueFloodOnManyPortsGivesANewCallAGap) {
+  Fabric fabric(Fabric::Layout::kCluster, 2 << 20);
+  flood_relay(fabric, make_call(1), /*is_rtp=*/false, [](int index) { return 40'000 + index; });
+  fabric.run_until(30);
+  const CallResult result = fabric.check_call(make_call(1));
+  EXPECT_EQ(result.foreign_count + result.lost_count + result.withheld_count, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.gap_count, 0), "gap_count");
 }
 
 // Calls that were admitted while they rang can exceed the 60% at which admission stops.

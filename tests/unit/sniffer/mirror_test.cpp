@@ -262,6 +262,50 @@ TEST_P(MirrorTest, CaptureContinuesWithoutAnyMirror) {
   EXPECT_THAT(get_status("relay").problems(), Contains(HasSubstr("no mirror")));
 }
 
+// The sniffers' site has no store node.
+class SmallSiteMirrorTest : public SnifferClusterTest {
+ protected:
+  SmallSiteMirrorTest() {
+    store_names.clear();
+    for (int index = 0; index < 7; ++index)
+      store_sites[store_names.emplace_back(fmt::format("store{}", index))] = index < 4 ? "largest" : "third";
+    start_cluster();
+    schedule_calls(70 * kSecond);
+    run_to_random_phase(10 * kSecond);
+  }
+
+  void set_largest_site_blocked(bool is_blocked) {
+    for (const auto& [name, site] : store_sites) {
+      if (site == "largest") cluster.set_link_blocked("relay", name, is_blocked);
+    }
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SmallSiteMirrorTest, ::testing::Range(1, 3));
+
+TEST_P(SmallSiteMirrorTest, LogIsMirroredInAThirdSiteOnlyWhileTheLargestIsUnreachable) {
+  EXPECT_EQ(find_relay_mirror().get_info().site(), "largest");
+  set_largest_site_blocked(true);
+  cluster.run_for(20 * kSecond);
+  EXPECT_EQ(get_metric("relay", "sniffer_mirrored"), 1);
+  EXPECT_EQ(find_relay_mirror().get_info().site(), "third");
+  const double failure_count = get_metric("relay", "sniffer_mirror_failures_total");
+  cluster.run_for(10 * kSecond);
+  EXPECT_EQ(get_metric("relay", "sniffer_mirror_failures_total"), failure_count);
+  set_largest_site_blocked(false);
+  cluster.run_for(20 * kSecond);
+  EXPECT_EQ(find_relay_mirror().get_info().site(), "largest");
+}
+
+TEST_P(SmallSiteMirrorTest, ThirdSitePublishesTheLogOfADestroyedNode) {
+  set_largest_site_blocked(true);
+  cluster.run_for(20 * kSecond);
+  const Duration failure_time = get_elapsed_time();
+  get_relay().lose_power();
+  cluster.run_for(15 * kSecond);
+  EXPECT_GE(audit_capture("relay").uncovered_times.at(0), failure_time - kMaxLossWindow);
+}
+
 // Returns the largest number of logs that one store node mirrors.
 int get_max_mirror_load(int node_count, int nodes_per_domain) {
   pb::ClusterState state;

@@ -169,6 +169,7 @@ void SnifferClusterTest::start_cluster(SnifferOptions options) {
     pb::NodeInfo info;
     info.set_name(name);
     info.set_is_store(true);
+    info.set_site(store_sites[name]);
     cluster.add_node(info, create_roles);
   }
   for (const auto& [name, address] : {std::pair("proxy", kProxyAddress), std::pair("relay", kRelayAddress)}) {

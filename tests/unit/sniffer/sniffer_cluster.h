@@ -46,6 +46,7 @@ class SnifferClusterTest : public ::testing::TestWithParam<int> {
   void expect_complete_capture();
 
   std::vector<std::string> store_names = {"store1", "store2"};
+  std::map<std::string, std::string> store_sites;  // Every other node is in the default site.
   std::map<std::string, FakeRings> rings;
   std::map<std::string, Duration> mirror_write_delays;  // The transfer time of a write, by mirror.
   FakeBackend backend;
