@@ -107,6 +107,8 @@ class Engine {
   // fewer than `call_limit` calls are active. Other new calls are shed with `reason`. If `refuses_early`,
   // such a call gets no leg and no bindings, and its messages are not logged.
   void set_admission(double level, uint64_t call_limit, std::string_view reason, bool refuses_early = false);
+  // Sets which facts of new calls reach FragmentOrigin::recording on all their nodes. The change is logged.
+  void set_selector_filter(const SelectorFilter& filter);
   // States that no other sniffer, or none of some other site, is reachable at present. Repeat it every few
   // seconds while that holds.
   void report_isolation();

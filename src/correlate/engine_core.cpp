@@ -269,7 +269,8 @@ bool EngineCore::exceeds_memory(size_t percent, StreamKind kind, bool is_new_str
 bool EngineCore::admit_media(const StreamKey& key) {
   const Stream* stream = state_.streams.find_stream(key);
   const auto exceeds_limits = [&](size_t percent) {
-    return exceeds_memory(percent, key.kind, !stream || stream->counters.packet_count < kNewStreamPacketCount) ||
+    return exceeds_memory(percent, key.kind,
+                          !stream || stream->counters.packet_count < kNewStreamPacketCount) ||
            log_.get_track_count() > log_format::kMaxTrackCount / 200 * percent ||
            (!stream && !state_.streams.has_capacity(key, percent));
   };
@@ -343,6 +344,9 @@ void EngineCore::drain_cutter() {
   SlicingOutput output = cutter_.take_output();
   std::ranges::move(output.records, std::back_inserter(state_.output.records));
   for (EmittedFragment& fragment : output.fragments) {
+    fragment.origin.recording = tracker_->get_recording_evidence(
+        from_proto(fragment.record.leg()),
+        [this](const std::string& node) { return state_.coverage.get_source_watermark(node); });
     if (!state_.options.store_fragment && fragment.origin.rtp_routes.empty())
       fragment.origin.media_nodes = tracker_->list_media_nodes(from_proto(fragment.record.leg()));
   }

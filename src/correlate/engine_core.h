@@ -31,7 +31,9 @@ class EngineCore {
   void add_capture_loss(const CaptureLoss& loss);
   void add_skipped_message(const SkippedMessage& message);
   // A binding of `endpoint` that includes `range` gets a gap.
-  void add_discard(const Endpoint& endpoint, const TimeRange& range) { discards_.add_discard(endpoint, {range}); }
+  void add_discard(const Endpoint& endpoint, const TimeRange& range) {
+    discards_.add_discard(endpoint, {range});
+  }
   void advance_time(Timestamp time);
   void finish_input();
   // Makes the later log entries independent of the earlier ones.

@@ -32,6 +32,7 @@ enum class ControlType : uint8_t {
   kClockOffset,
   kDecryptionFailure,
   kSkippedMessage,
+  kSelectorFilter,
   kDiscard,
 };
 

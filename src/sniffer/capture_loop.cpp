@@ -90,6 +90,7 @@ Task<> CaptureLoop::run_capture() {
   }
   for (Duration previous_busy_time = 0;;) {
     CaptureInput input = prepare_input();
+    input.previous_busy_time = previous_busy_time;
     const pb::BatchMetadata progress = save_progress();
     SharedBytes encoded_batch;
     CaptureResult result = co_await run_in_worker(loop, WorkerPool::kCapture, [&] {
@@ -153,6 +154,8 @@ CaptureInput CaptureLoop::prepare_input() {
   if (auto topology = context_.membership.get_view()->get_topology(); topology != topology_) {
     input.topology = topology_ = std::move(topology);
   }
+  if (context_.recording_rules && context_.recording_rules->get_filter() != selector_filter_)
+    input.selector_filter = selector_filter_ = context_.recording_rules->get_filter();
   return input;
 }
 

@@ -5,6 +5,9 @@ namespace {
 
 // Also the longest delay of a peer update or filter. Each poll costs three thread wakeups.
 constexpr Duration kMaxPollInterval = 100 * kMillisecond;
+// A poll neither drains the rings nor changes the admission, so after a longer one the next reads less.
+constexpr Duration kMaxPollDuration = 250 * kMillisecond;
+constexpr Duration kMinReadInterval = 10 * kMillisecond;
 // The engine allows for this delay from a packet to the effect of its filter without being told.
 constexpr Duration kNormalFilterDelay = 400 * kMillisecond;
 // An empty batch extends the coverage and tells the mirror that the owner is alive.
@@ -42,7 +45,7 @@ CaptureResult LiveCapture::poll_source(const CaptureInput& input) {
   if (drain_ && drain_->get_poll_count() == 0) drain_.reset();
   const bool is_buffered = drain_ || are_rings_filling_;
   if (is_buffered) move_packets(input.now);
-  const Timestamp until = std::min(now, get_poll_limit(time_, options_.batch_interval));
+  const Timestamp until = std::min(now, get_poll_limit(time_, read_interval_));
   PollResult poll = is_buffered ? read_drained_poll(slice_end) : read_source(until);
 
   first_poll_time_ = std::min(first_poll_time_, input.now);
@@ -104,6 +107,7 @@ void LiveCapture::move_packets(Timestamp now) {
   if (!drain_)
     drain_.emplace(source_, options_, RingDrain::Mode::kWhenHalfFull, time_, monotonic_offset_,
                    batch_position_);
+  drain_->set_read_interval(read_interval_);
   drain_->move_packets(now);
 }
 
@@ -114,11 +118,15 @@ void LiveCapture::release_position(const std::optional<std::string>& position) {
 void LiveCapture::apply_input(const CaptureInput& input) {
   Engine& engine = engine_.get_engine();
   release_position(input.committed_position);
+  const Duration scaled_interval =
+      read_interval_ * kMaxPollDuration / std::max(input.previous_busy_time, kMaxPollDuration / 2);
+  read_interval_ = std::min(std::max(scaled_interval, kMinReadInterval), options_.batch_interval);
   const TimeRange filter_delay{std::exchange(previous_poll_start_, time_), input.now + monotonic_offset_};
   if (filter_delay.end - filter_delay.start > kNormalFilterDelay)
     engine.add_capture_loss({CaptureLoss::Scope::kFilterDelay, filter_delay});
   if (input.is_isolated) engine.report_isolation();
   if (input.topology) engine.set_topology(input.topology);
+  if (input.selector_filter) engine.set_selector_filter(*input.selector_filter);
   if (input.admission) {
     engine.set_admission(input.admission->level, input.admission->call_limit, input.admission->reason,
                          input.admission->refuses_early);

@@ -8,8 +8,8 @@
 namespace callcap {
 namespace {
 
-std::vector<std::string> rank_pool_nodes(const ClusterView& view, const StorePool& pool, std::string_view owner,
-                                                std::string_view owner_failure_domain) {
+std::vector<std::string> rank_pool_nodes(const ClusterView& view, const StorePool& pool,
+                                         std::string_view owner, std::string_view owner_failure_domain) {
   // The ring is in hash order, because nodes with consecutive names often share a failure domain.
   std::vector<const pb::NodeInfo*> ring = pool.get_nodes();
   const std::string_view site = view.get_site(owner);
