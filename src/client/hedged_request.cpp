@@ -40,6 +40,26 @@ class AttemptGroup {
     if (request_.method != "GET") urls.resize(1);
 
     std::unique_lock lock(mutex_);
+    // A node disconnects a client whose output is blocked for long, so a download that has advanced is
+    // repeated.
+    size_t previous_size = 0;
+    do {
+      previous_size = delivered_.size;
+      try_each_node(urls, std::exchange(connection, nullptr), lock);
+    } while (!result_ && delivered_.size > previous_size);
+    connection = answering_connection_;
+    for (const auto& other : connections_) {
+      if (other != connection) other->cancel_requests();
+    }
+    if (result_) return *std::move(result_);
+    if (unavailable_response_) return *unavailable_response_;
+    return absl::UnavailableError(fmt::format("unavailable: {}", fmt::join(failures_, "; ")));
+  }
+
+ private:
+  // Returns once there is a result or all attempts have failed. The first attempt uses `connection`, if set.
+  void try_each_node(const std::vector<std::string>& urls, std::shared_ptr<ApiConnection> connection,
+                     std::unique_lock<std::mutex>& lock) {
     auto delay = request_.hedge_delay;
     for (const std::string& url : urls) {
       if (result_) break;
@@ -56,16 +76,8 @@ class AttemptGroup {
       if (failures_.size() == failure_count) delay *= 2;
     }
     changed_.wait(lock, [this] { return result_ || failures_.size() == threads_.size(); });
-    connection = answering_connection_;
-    for (const auto& other : connections_) {
-      if (other != connection) other->cancel_requests();
-    }
-    if (result_) return *std::move(result_);
-    if (unavailable_response_) return *unavailable_response_;
-    return absl::UnavailableError(fmt::format("unavailable: {}", fmt::join(failures_, "; ")));
   }
 
- private:
   // Returns false if the request is already answered.
   bool register_connection(const std::shared_ptr<ApiConnection>& connection) {
     const std::lock_guard lock(mutex_);

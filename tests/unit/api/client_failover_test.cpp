@@ -73,6 +73,28 @@ TEST_F(ClientFailoverTest, ResumesOnlyFromANodeThatRepeatsTheDeliveredBytes) {
   EXPECT_FALSE(resume_download(first_part, "").ok());
 }
 
+TEST_F(ClientFailoverTest, ResumesFromItsOnlyNodeWhileEachAttemptAdvances) {
+  constexpr size_t kPieceSize = size_t{64} << 10;
+  const std::string body = make_random_text(size_t{12} << 20);
+  std::atomic<size_t> request_count = 0;
+  const auto write_body = [&](const HttpResponse::Sink& sink) {
+    const size_t size = ++request_count * body.size() / 3;
+    for (size_t offset = 0; offset < size; offset += kPieceSize)
+      RETURN_IF_ERROR(sink(as_bytes(body).subspan(offset, kPieceSize)));
+    return size == body.size() ? absl::OkStatus() : absl::DeadlineExceededError("the client is too slow");
+  };
+  const std::string url = start_mock_node({.write_body = write_body, .is_authenticated = true});
+  std::string received;
+  const auto response = ApiClient::create_client({{url}, "secret", directory + "/ca.pem"})
+                            ->download_body("/file", [&](ByteView bytes) {
+                              received += as_text(bytes);
+                              return absl::OkStatus();
+                            });
+  mock_nodes.clear();
+  EXPECT_TRUE(response.ok()) << response.status();
+  EXPECT_TRUE(received == body);
+}
+
 TEST_F(ClientFailoverTest, SkipsAReverseProxyWithoutItsNode) {
   const ApiClient client = make_client("secret", {start_mock_node({502, "text/plain", "Bad Gateway"})});
   EXPECT_EQ(client.send_request("GET", "/v1/identity").value().status, 200);
