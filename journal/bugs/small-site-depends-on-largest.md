@@ -12,3 +12,6 @@ site's pool. Repair stays in the pool, and moves only such segments back: moving
 **Tests.** `StoreSiteTest.SmallSiteStoresWithoutTheLargestSite`, `ChunksReturnFromTheFallbackSite` and `RepairKeepsASmallSitesChunksOutOfAThirdSite`.
 
 **Cost.** During the outage, a small site's calls are in a site that they otherwise never reach.
+
+**Capture logs** had no mirror in such an outage, because the candidates were only the site's pool. They now continue with the fallback pools, which a sniffer uses only while its pool
+has no reachable candidate (`SmallSiteMirrorTest`). A restart without a matching local log must hear from those nodes too.

@@ -26,8 +26,9 @@ struct CaptureInput {
   std::vector<pb::PeerUpdate> peer_updates;
   size_t skipped_update_count = 0;  // Further updates, which are acknowledged without effect.
   std::optional<std::string> committed_position;
-  bool is_checkpoint_due = false;  // Takes effect at the end of a slice.
-  bool is_isolated = false;        // See Engine::report_isolation.
+  Duration previous_busy_time = 0;  // Of the previous poll.
+  bool is_checkpoint_due = false;   // Takes effect at the end of a slice.
+  bool is_isolated = false;         // See Engine::report_isolation.
 };
 
 struct CapturedBatch {
@@ -106,6 +107,7 @@ class LiveCapture {
   Timestamp time_;
   Timestamp half_rate_end_ = 0;  // The latest decrease of the offset is absorbed at this time.
   Timestamp last_call_time_ = engine_.get_metadata().sequence() > 0 ? time_ : 0;
+  Duration read_interval_ = options_.batch_interval;  // For get_poll_limit.
   Timestamp previous_poll_start_ = time_;
   std::string batch_position_;      // Of the latest batch.
   bool are_rings_filling_ = false;  // At the end of the latest batch, which was read from the source.
