@@ -52,7 +52,7 @@ The first two runs preceded the leg table's byte limit.
 
 **A shed call costs a proxy nearly as much as an admitted one,** because its bindings must keep its media out of other calls. The profile is flat. Once parsing
 alone exceeds the capture thread, from an estimated 5,500 calls/s, shedding cannot help. In the last run the backlog grew to 60 s and then
-overflowed, so calls had gaps or were sealed late. Skipping the SDP of shed calls would need other nodes to treat that as lost signaling. The cure is to shard the tracker.
+overflowed, so calls had gaps or were sealed late. [Early refusal](early-refusal.md) has since removed that limit.
 
 A checkpoint of a full leg table still stops the engine for 3 to 5 s. Legs that are already in the table can grow beyond its limit, up to the limits of one leg.
 

@@ -81,12 +81,18 @@ ApiResult get_messages(const ApiRequest& request, pb::Manifest manifest);
 ApiResult keep_call(const ApiRequest& request, pb::Manifest manifest);
 ApiResult delete_call(const ApiRequest& request, pb::Manifest manifest);
 ApiResult search_calls(const ApiRequest& request);
+ApiResult export_calls(const ApiRequest& request);
+ApiResult get_statistics(const ApiRequest& request);
 
 ApiResult get_cluster_status(const ApiRequest& request);
 ApiResult get_metrics(const ApiRequest& request);
 ApiResult get_stop_safety(const ApiRequest& request);
 ApiResult start_maintenance(const ApiRequest& request);
 ApiResult end_maintenance(const ApiRequest& request);
+
+ApiResult list_rules(const ApiRequest& request);
+ApiResult add_rule(const ApiRequest& request);
+ApiResult remove_rule(const ApiRequest& request);
 
 ApiResult get_identity(const ApiRequest& request);
 ApiResult list_tokens(const ApiRequest& request);

@@ -21,10 +21,19 @@ struct ConnectionOptions {
   StatusOr<ApiClient> create_client() const;
 };
 
-// The values of --since, --until, --on, --time-zone, --limit, --page-token and --json.
-struct ListOptions {
+// The values of --since, --until, --on and --time-zone.
+struct TimeOptions {
   TimeFilter filter;
   std::string time_zone;
+
+  void add_options(CLI::App& command);
+  // Sets the parameters since and until, and returns the zone in which to print times.
+  StatusOr<absl::TimeZone> resolve_times(QueryParameters& parameters) const;
+};
+
+// The values of --limit, --page-token and --json.
+struct ListOptions {
+  TimeOptions times;
   size_t limit = 50;
   std::string page_token;
   bool prints_json = false;
@@ -65,6 +74,9 @@ int report_refusal(const ApiResponse& response, int invalid_request_exit_code = 
 StatusOr<int> handle_response(const StatusOr<ApiResponse>& response,
                               const std::function<void(const Json&)>& print_body,
                               int invalid_request_exit_code = 1);
+// Prints the `message` and the `warnings` of the response.
+StatusOr<int> send_modification(const ApiClient& client, const std::string& method,
+                                const std::string& target);
 void print_json(const Json& body);
 StatusOr<int> print_listing(const ApiClient& client, const ListOptions& options, Listing listing);
 

@@ -26,6 +26,11 @@ constexpr size_t kUnmatchedPercent = 75;
 // get this share of the memory in addition to the calls' peak, up to a total of kMaxUnmatchedLimitPercent.
 constexpr size_t kUnmatchedMediaPercent = 20;
 constexpr size_t kMaxUnmatchedLimitPercent = 95;
+// A flood that has filled its share leaves this one to the first packets of other media streams.
+constexpr size_t kNewStreamPercent = 85;
+constexpr uint64_t kNewStreamPacketCount = 150;
+// Per tick. Beyond it, a discarded packet is a loss on every port without a filter.
+constexpr size_t kMaxDiscardedEndpointCount = 64;
 // A node admits no new call while a table is this full.
 constexpr size_t kAdmissionPercent = 95;
 // Of the undecided packets in a checkpoint, which the mirror must acknowledge within one write timeout.
@@ -167,6 +172,7 @@ void EngineCore::decode_observation(const Observation& observation, bool enforce
     log_packet(observation);
   if (result != DecodeResult::kDecoded) return add_outcome(PacketOutcome::kUnrelated);
   if (packet.is_found_by_heuristic) last_heuristic_time_ = state_.now;
+  if (enforces_limits && skip_signaling(observation, packet)) return add_outcome(PacketOutcome::kParsed);
   const std::optional<MediaFrame> frame = route_packet(observation, packet);
   if (!frame) return;
   if (enforces_limits && !admit_media(frame->key)) return add_outcome(PacketOutcome::kDiscarded);
@@ -221,6 +227,25 @@ bool EngineCore::add_signaling(const Observation& observation, const DecodedPack
   return true;
 }
 
+bool EngineCore::skip_signaling(const Observation& observation, const DecodedPacket& packet) {
+  if (!may_be_signaling(packet)) return false;
+  Observation timed = observation;
+  timed.time = state_.now;
+  const std::optional<SkippedMessage> message = tracker_->examine_datagram(timed, packet);
+  if (message && message->has_effect()) {
+    log_control(log_format::ControlType::kSkippedMessage, *message);
+    add_skipped_message(*message);
+  }
+  state_.statistics.skipped_packet_count += message.has_value();
+  return message.has_value();
+}
+
+void EngineCore::add_skipped_message(const SkippedMessage& message) {
+  advance_time(message.time);
+  tracker_->add_skipped_message(message);
+  drain_tracker();
+}
+
 void EngineCore::log_packet(const Observation& observation) {
   const log_format::TrackDefinition definition = {observation.interface_index, observation.direction, 0,
                                                   observation.truncated_size};
@@ -229,11 +254,12 @@ void EngineCore::log_packet(const Observation& observation) {
   log_.append_verbatim(track->second, state_.now, observation.frame);
 }
 
-bool EngineCore::exceeds_memory(size_t percent, StreamKind kind) const {
+bool EngineCore::exceeds_memory(size_t percent, StreamKind kind, bool is_new_stream) const {
   const size_t percent_size = state_.options.memory_limit / 100;
   size_t limit = percent_size * percent;
   if (percent == 100) return get_buffered_byte_count() > limit;
   if (kind != StreamKind::kUdp) {
+    if (is_new_stream) limit = percent_size * kNewStreamPercent;
     limit = std::clamp(matched_bytes_.get_peak_byte_count() + percent_size * kUnmatchedMediaPercent, limit,
                        percent_size * kMaxUnmatchedLimitPercent);
   }
@@ -243,7 +269,8 @@ bool EngineCore::exceeds_memory(size_t percent, StreamKind kind) const {
 bool EngineCore::admit_media(const StreamKey& key) {
   const Stream* stream = state_.streams.find_stream(key);
   const auto exceeds_limits = [&](size_t percent) {
-    return exceeds_memory(percent, key.kind) ||
+    return exceeds_memory(percent, key.kind,
+                          !stream || stream->counters.packet_count < kNewStreamPacketCount) ||
            log_.get_track_count() > log_format::kMaxTrackCount / 200 * percent ||
            (!stream && !state_.streams.has_capacity(key, percent));
   };
@@ -257,11 +284,26 @@ bool EngineCore::admit_media(const StreamKey& key) {
       discards_.add_discard(endpoint, {.range = {state_.now, state_.now + 1}});
     return false;
   }
+  ++state_.statistics.discarded_packet_count;
+  if (!is_matched && log_discard(key)) return false;
   if (!overload_loss_) overload_loss_ = {CaptureLoss::Scope::kUnmatched, {state_.now, 0}};
   if (is_matched) overload_loss_->scope = CaptureLoss::Scope::kMedia;
   overload_loss_->range.end = state_.now + 1;
-  ++state_.statistics.discarded_packet_count;
   return false;
+}
+
+bool EngineCore::log_discard(const StreamKey& key) {
+  const auto add_endpoint = [&](const Endpoint& endpoint) {
+    if (discarded_endpoints_.contains(endpoint)) return true;
+    if (discarded_endpoints_.size() == kMaxDiscardedEndpointCount) return false;
+    discarded_endpoints_.insert(endpoint);
+    const TimeRange range = {state_.now, get_next_tick(state_.now)};
+    log_control(log_format::ControlType::kDiscard, endpoint, range);
+    add_discard(endpoint, range);
+    return true;
+  };
+  // A party can send to a port only after an SDP, or a packet of this node, has named it.
+  return add_endpoint(key.destination) && (key.direction == Direction::kIngress || add_endpoint(key.source));
 }
 
 void EngineCore::drain_tracker() {
@@ -277,7 +319,10 @@ void EngineCore::drain_tracker() {
     attributor_.link_ended_bindings(identity);
   });
   drain_items(output.bindings, [&](Binding& binding) {
-    if (binding.local.port != 0) watermarks_.add_local_binding();
+    if (binding.local.port != 0) {
+      watermarks_.add_local_binding();
+      ++state_.statistics.local_binding_count;
+    }
     tcp_media_.store_binding(binding);
     attributor_.add_binding(make_media_binding(std::move(binding)));
   });
@@ -288,6 +333,7 @@ void EngineCore::drain_tracker() {
   });
   drain_items(output.records,
               [&](pb::Record& record) { state_.output.records.push_back(std::move(record)); });
+  drain_items(output.omissions, [&](const TimeRange& range) { watermarks_.add_omission(range); });
   drain_items(output.losses, [&](pb::Loss& loss) {
     if (loss.address_owner().empty()) state_.coverage.add_local_signaling_loss(from_proto(loss.range()));
     state_.output.losses.push_back(std::move(loss));
@@ -298,6 +344,9 @@ void EngineCore::drain_cutter() {
   SlicingOutput output = cutter_.take_output();
   std::ranges::move(output.records, std::back_inserter(state_.output.records));
   for (EmittedFragment& fragment : output.fragments) {
+    fragment.origin.recording = tracker_->get_recording_evidence(
+        from_proto(fragment.record.leg()),
+        [this](const std::string& node) { return state_.coverage.get_source_watermark(node); });
     if (!state_.options.store_fragment && fragment.origin.rtp_routes.empty())
       fragment.origin.media_nodes = tracker_->list_media_nodes(from_proto(fragment.record.leg()));
   }
@@ -410,6 +459,7 @@ void EngineCore::advance_time(Timestamp time) {
 }
 
 void EngineCore::run_tick(Timestamp time) {
+  discarded_endpoints_.clear();
   matched_bytes_.count_tracks(log_.get_tracks());
   if (get_slice(time) != get_slice(state_.now)) finish_slice(get_slice(time));
   state_.now = time;

@@ -1,8 +1,14 @@
 #pragma once
 
+#include "base/time.h"
 #include "proto/manifest.pb.h"
 
 namespace callcap {
+
+inline TimeRange get_loss_range(Timestamp stream_start, const pb::RtcpSummary::LossInterval& interval) {
+  const Timestamp end = stream_start + interval.offset_milliseconds() * kMillisecond;
+  return {end - interval.duration_milliseconds() * kMillisecond, end};
+}
 
 // Returns the last observation of `hop` until its receiver's last report. Later loss is unknown.
 pb::HopObservation get_reported_part(const pb::MediaHop& hop);

@@ -6,6 +6,7 @@
 #include "call_model/instance.h"
 #include "fragment/fragment.h"
 #include "manifest/timeouts.h"
+#include "records/links.h"
 
 namespace callcap {
 namespace {
@@ -17,6 +18,9 @@ class NodeScopes {
       for (const pb::Record* record : legs[index].states) add_instance(index, *record);
     }
     for (const pb::Record* record : records) {
+      // A shed instance has no LegRecord, and one with the callee's tag has it in another row.
+      if (record->has_shed() || record->link().evidence() == kReversedTagsEvidence)
+        uses_[record->node()][find_scope_index(legs, record->time())] = true;
       if (!record->has_expectation()) continue;
       const pb::ExpectationRecord& expectation = record->expectation();
       const size_t scope_index = find_scope_index(legs, record->time());

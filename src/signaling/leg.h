@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/recording_selectors.h"
 #include "dialog/dialog_state.h"
 #include "signaling/leg_limits.h"
 #include "signaling/media_changes.h"
@@ -263,12 +264,15 @@ struct LegParties {
 struct EncryptedDialog {
   Timestamp answer_time = 0;  // Of the first answer that no SIP in plain text explains.
   Timestamp delete_time = 0;
+  Timestamp first_offer_time = 0;
   bool has_first_offer = false;           // This node began the leg with an offer command.
   bool has_record_before_delete = false;  // It sent a TLS record between the last failure and `delete_time`.
   bool is_outcome_unknown = false;
+  bool is_setup_checked = false;  // For possible gaps.
 
   void serialize(auto& archive) {
-    archive(answer_time, delete_time, has_first_offer, has_record_before_delete, is_outcome_unknown);
+    archive(answer_time, delete_time, first_offer_time, has_first_offer, has_record_before_delete,
+            is_outcome_unknown, is_setup_checked);
   }
 };
 
@@ -276,12 +280,12 @@ struct EncryptedDialog {
 struct LegControl {
   Timestamp relay_allocation_time = 0;  // Of the latest address from a control session. 0 after its deletion.
   Timestamp relay_sdp_time = 0;         // Of the latest relay command with SDP.
-  uint32_t relay_tag_hash = 0;          // Of the callee's tag in that command, or 0.
   Timestamp session_start = 0;     // Of the latest session that may be of another call. No fragment spans it.
   bool has_relay_session = false;  // From an offer or answer command until the deletion of its last fork.
   bool is_relayed_locally = false;      // This node has received a relay command with SDP.
   bool has_outside_controller = false;  // No other node reports the leg of this control session.
   bool has_own_relay_party = false;     // This node has given another relay a local port that is in no SIP.
+  uint32_t relay_tag_hash = 0;          // Of the callee's tag in the command at `relay_sdp_time`, or 0.
   std::vector<std::string> published_relay_flags;
   std::vector<uint64_t> relay_address_keys;  // The link keys of the addresses that its session allocated.
   EncryptedDialog encrypted_dialog;
@@ -428,6 +432,26 @@ struct LegTableEntries {
   }
 };
 
+// Equal in all legs of a call, on all its nodes, once recording_selection.h has propagated it.
+struct RecordingSelection {
+  std::vector<RecordingSelector> selectors;
+  bool is_confirmed = false;  // As in RecordingEvidence.
+
+  bool is_empty() const { return selectors.empty() && !is_confirmed; }
+  void serialize(auto& archive) { archive(selectors, is_confirmed); }
+};
+
+// Maintained by recording_selection.h. It outlasts a reuse of the LegId, because the packets of the earlier
+// call may not be emitted yet.
+struct LegRecording {
+  RecordingSelection selection;
+  std::string command_digits;  // For match_dtmf_digit.
+  uint64_t last_info_id = 0;
+  bool has_encrypted_media = false;
+
+  void serialize(auto& archive) { archive(selection, command_digits, last_info_id, has_encrypted_media); }
+};
+
 // What one node knows of a leg, from its own packets or from other nodes. Times are 0 until they are known.
 struct Leg : LegParties,
              dialog::DialogState,
@@ -437,6 +461,7 @@ struct Leg : LegParties,
              LegBindings,
              LegPublication,
              LegCopyTimes,
+             LegRecording,
              LegTableEntries {
   LegId id;
   Timestamp start = 0;                // Of the first SIP or control message on this node.
@@ -460,14 +485,14 @@ struct Leg : LegParties,
   bool is_setup_divided = false;                    // See report_divided_setup.
   absl::InlinedVector<IpAddress, 3> sip_addresses;  // See add_sip_address. Only those of nodes.
   std::vector<PreviousCall> previous_calls;
-  uint32_t first_tag_hash = 0;     // As in LegRecord.
-  Timestamp subscription_end = 0;  // See update_refer_subscription. 0 without a subscription.
+  uint32_t first_tag_hash = 0;          // As in LegRecord.
+  bool is_started_by_offer = false;     // `start` is the time of a relay offer without a callee tag.
+  bool may_include_other_call = false;  // As in pb::LegRecord.
+  Timestamp subscription_end = 0;       // See update_refer_subscription. 0 without a subscription.
   CopyEvidence copy_evidence;
-  bool is_started_by_offer = false;  // `start` is the time of a relay offer without a callee tag.
   // Maintained by leg_history.h.
   FirstMessage first_message;
-  bool has_accepted_request = false;    // As in pb::LegRecord.
-  bool may_include_other_call = false;  // As in pb::LegRecord.
+  bool has_accepted_request = false;  // As in pb::LegRecord.
   absl::InlinedVector<uint32_t, 4> callee_tag_hashes;
   absl::InlinedVector<uint64_t, 4> transaction_keys;
 
@@ -493,7 +518,8 @@ struct Leg : LegParties,
             is_originated, is_transit, is_start_missed, is_setup_divided, sip_addresses, previous_calls,
             first_tag_hash, has_accepted_request, subscription_end, is_off_route, route_node, route_hop,
             caller_node, copy_evidence, received_route_hash, has_missed_invite, first_message,
-            callee_tag_hashes, transaction_keys, is_started_by_offer, may_include_other_call);
+            callee_tag_hashes, transaction_keys, is_started_by_offer, may_include_other_call,
+            static_cast<LegRecording&>(*this));
   }
 };
 

@@ -31,6 +31,9 @@ enum class ControlType : uint8_t {
   kIsolation,
   kClockOffset,
   kDecryptionFailure,
+  kSkippedMessage,
+  kSelectorFilter,
+  kDiscard,
 };
 
 inline constexpr uint32_t kMaxTrackCount = 1 << 24;

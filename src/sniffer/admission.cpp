@@ -12,8 +12,10 @@ constexpr double kUnlimited = std::numeric_limits<double>::infinity();
 
 // Load is averaged over one slice, because emitting and storing a slice is a burst of work.
 constexpr size_t kWindowSampleCount = kSliceDuration / AdmissionController::kSampleInterval + 1;
-// The rings count as full only if they stay full for this many samples, so that a stall sheds nothing.
-constexpr size_t kRingSampleCount = 15;
+// The rings count as full only if they stay full for this time and this many samples, so that a stall sheds
+// nothing.
+constexpr Duration kRingFillDuration = 1400 * kMillisecond;
+constexpr ptrdiff_t kMinRingSampleCount = 4;
 constexpr double kRingFillLimit = 0.7;
 // Full rings are no overload while the sniffer reads them this much faster than real time.
 constexpr double kCatchUpSpeed = 1.25;
@@ -38,6 +40,12 @@ constexpr double kNominalMemorySize = 130'000;
 // A node with fewer observations per call and second carries only signaling.
 constexpr double kMinMediaObservationRate = 30;
 
+// Above this CPU utilization, a node stops following the dialogs of the calls that it sheds. It does so no
+// sooner, because a relay without visible control needs their bindings to tell their media from other calls'.
+constexpr double kEarlyRefusalThreshold = 0.95;
+// A node that has had media within this time does not, because only their bindings let it filter their RTP.
+constexpr Duration kMediaNodeTimeout = kHour;
+
 }  // namespace
 
 Admission AdmissionController::update_admission(const LoadSample& sample) {
@@ -61,7 +69,20 @@ Admission AdmissionController::update_admission(const LoadSample& sample) {
     admission.level = std::floor(level * kLevelStepCount) / kLevelStepCount;
     admission.reason = highest.reason;
   }
+  admission.refuses_early = update_early_refusal();
   return admission;
+}
+
+bool AdmissionController::update_early_refusal() {
+  const LoadSample& first = samples_.front();
+  const LoadSample& last = samples_.back();
+  if (last.local_binding_count != first.local_binding_count) last_local_binding_time_ = last.time;
+  const bool lacks_cpu =
+      get_cpu_utilization().value > kEarlyRefusalThreshold || get_sustained_ring_fill() > kRingFillLimit;
+  // The utilization falls because of the early refusal, so only the end of the shedding ends it.
+  const bool continues = refuses_early_ && last.shed_call_count != first.shed_call_count;
+  return refuses_early_ =
+             (lacks_cpu || continues) && last.time > last_local_binding_time_ + kMediaNodeTimeout;
 }
 
 double AdmissionController::get_average_call_count() const {
@@ -95,21 +116,28 @@ AdmissionController::Utilization AdmissionController::get_nominal_call_utilizati
        {kNominalMemorySize / MemoryLimits(options_.memory_budget).admitted_packets, "memory_budget"}});
 }
 
-AdmissionController::Utilization AdmissionController::get_load_utilization() const {
+// In the time of the packets, so that the load is their demand, whether the sniffer lags or catches up.
+double AdmissionController::get_window_duration() const {
+  return std::max(samples_.back().capture_time - samples_.front().capture_time, kSliceDuration);
+}
+
+AdmissionController::Utilization AdmissionController::get_cpu_utilization() const {
   const LoadSample& first = samples_.front();
   const LoadSample& last = samples_.back();
-  // While the sniffer catches up after a stall, the capture time advances faster than the clock.
-  const double duration =
-      std::max({last.time - first.time, last.capture_time - first.capture_time, kSliceDuration});
+  const double duration = get_window_duration();
   const double cores = (last.process_cpu_time - first.process_cpu_time) / duration;
-  const double observation_rate = (last.observation_count - first.observation_count) / duration * kSecond;
   const double thread_share =
       (last.capture_busy_time - first.capture_busy_time) / duration + last.checkpoint_share;
+  return std::max<Utilization>({{cores / options_.cpu_budget.value_or(kUnlimited), "cpu_budget"},
+                                {thread_share / kCaptureThreadLimit, "capture_thread"}});
+}
+
+AdmissionController::Utilization AdmissionController::get_load_utilization() const {
+  const double observation_rate = (samples_.back().observation_count - samples_.front().observation_count) /
+                                  get_window_duration() * kSecond;
   return std::max<Utilization>(
-      {{options_.cpu_budget ? cores / *options_.cpu_budget : 0, "cpu_budget"},
-       {options_.max_observation_rate ? observation_rate / *options_.max_observation_rate : 0,
-        "observation_rate"},
-       {thread_share / kCaptureThreadLimit, "capture_thread"},
+      {get_cpu_utilization(),
+       {observation_rate / options_.max_observation_rate.value_or(kUnlimited), "observation_rate"},
        {static_cast<double>(
             std::ranges::max(samples_, {}, &LoadSample::engine_memory_size).engine_memory_size) /
             MemoryLimits(options_.memory_budget).admitted_packets,
@@ -117,16 +145,19 @@ AdmissionController::Utilization AdmissionController::get_load_utilization() con
 }
 
 double AdmissionController::get_sustained_ring_fill() const {
-  if (samples_.size() < kRingSampleCount) return 0;
-  const auto first = samples_.end() - kRingSampleCount;
   const LoadSample& last = samples_.back();
+  auto first = samples_.end() - 1;
+  for (; samples_.end() - first < kMinRingSampleCount || first->time > last.time - kRingFillDuration;
+       --first) {
+    if (first == samples_.begin()) return 0;
+  }
   const bool is_catching_up =
       last.capture_time - first->capture_time > kCatchUpSpeed * (last.time - first->time);
   if (is_catching_up) return 0;
   double fill = 1;
-  // While packets wait in memory, the rings are as good as full.
+  // While packets wait in memory or for a later poll, the rings are as good as full.
   for (const LoadSample& sample : std::ranges::subrange(first, samples_.end()))
-    fill = std::min(fill, sample.moved_size > 0 ? 1 : sample.ring_fill);
+    fill = std::min(fill, sample.moved_size > 0 || sample.has_backlog ? 1 : sample.ring_fill);
   return fill;
 }
 

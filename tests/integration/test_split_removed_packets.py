@@ -22,7 +22,7 @@ ETHERNET_HEADER_SIZE = 14
 FILTERS = {"messages": draw_message_filter, "packets": draw_packet_filter,
            "directions": draw_direction_filter, "intervals": draw_interval_filter}
 # One of each kind. See journal/unreported-losses.md.
-OPEN_FAILURES = {("relay", "unique", "messages", 56), ("server", "reused", "intervals", 28)}
+OPEN_FAILURES = {("server", "reused", "intervals", 28)}
 
 
 def is_undecidable(manifest, has_own_flow):
