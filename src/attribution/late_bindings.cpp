@@ -169,6 +169,25 @@ Timestamp find_earliest_start(const MediaBinding& rival, const HepEvidence& evid
                                                       : rival.get_capture_time() - rival.hep.get_max_delay();
 }
 
+// True if a run that starts just after the end of `match` can be of the next call, whose copies are still to
+// come.
+bool may_precede_next_copy(const RangeContext& context, const BindingMatch& match) {
+  const MediaBinding& binding = *match.binding;
+  if (!context.is_rtp() || context.coverage.get_hep_coverage(binding).is_verified ||
+      !TimeRange{0, kAnswerWindow}.contains(context.run_start - binding.range.end))
+    return false;
+  const BindingList rivals = list_rival_bindings(context, match);
+  const auto has_started = [&](const MediaBinding* rival) {
+    return rival->range.start <= context.start + kTimeTolerance;
+  };
+  const auto may_be_delayed = [&](const MediaBinding* rival) {
+    return may_be_delayed_rival(context, binding, *rival);
+  };
+  return std::ranges::none_of(rivals, has_started) &&
+         (!context.has_elapsed(context.run_start + kAssumedHepDelay) ||
+          std::ranges::any_of(rivals, may_be_delayed));
+}
+
 }  // namespace
 
 bool is_outside_other_calls(const BindingTable& bindings, const MediaBinding& binding, Timestamp time) {
@@ -200,8 +219,9 @@ bool lasts_with_delayed_call(const RangeContext& context, const BindingMatch& ma
 
 bool may_hide_other_holder(const RangeContext& context, const BindingMatch& match) {
   const MediaBinding& binding = *match.binding;
+  if (!binding.hep.is_copy()) return false;
   // A copy follows its message, so the call had released the address by the end of the binding.
-  if (!binding.hep.is_copy() || match.phase == BindingMatch::Phase::kEnded) return false;
+  if (match.phase == BindingMatch::Phase::kEnded) return may_precede_next_copy(context, match);
   // The index would give the range to the previous call with the LegId, whose copies were still arriving.
   if (context.start < std::max(binding.call.reuse_time, binding.call_start - kTimeTolerance)) return true;
   const HepEvidence evidence = collect_hep_evidence(context, match);

@@ -357,7 +357,12 @@ void retry_child_links(TrackerState& state, const Leg& parent) {
 void link_legs(TrackerState& state, Leg& child, Leg& parent, std::string_view evidence) {
   if (child.ancestry.depth > 0 || !child.parents.empty() || parent.ancestry.root == child.id) return;
   inherit_identity(state, child, parent);
+  const size_t first_index = state.output.records.size();
   publish_link(state, child, parent, pb::LinkRecord::PARENT, evidence);
+  // The next call with the LegId can prove to have begun at any time after the parent's last HEP copy.
+  if (!parent.is_started_by_copy) return;
+  for (pb::Record& record : std::span(state.output.records).subspan(first_index))
+    record.set_time(std::min(record.time(), std::max(parent.last_signaling_time, child.start)));
 }
 
 void link_to_parent(TrackerState& state, Leg& leg, Leg& parent, const LinkKey& key) {

@@ -124,17 +124,32 @@ bool holds_media_port(const TrackerState& state, const Leg& leg, const Leg& othe
          (leg.start_delay == 0 && state.last_copy_time > other.start && !names_unknown_parent(other));
 }
 
-// True if another leg with `key` and without a parent began between `start` and `child`. A fast clock can
-// give the INVITE of its parent the time of `child`.
-bool has_earlier_orphan(const TrackerState& state, const Leg& child, const LinkKey& key, Timestamp start) {
-  const auto is_earlier = [&](const Leg* other) {
-    return other->ancestry.depth == 0 &&
-           TimeRange{start, child.start - kForwardingWindow}.contains(other->start);
+bool follows_invite(const Leg& child, Timestamp invite_time) {
+  return TimeRange{-kOrderingMargin, kForwardingWindow}.contains(child.start - invite_time);
+}
+
+// True if an earlier leg with `key` has no parent, and can be the child of `parent` instead. A wrong clock or
+// a delay can give the copy of the parent's INVITE the time of `child`.
+bool has_earlier_orphan(const TrackerState& state, const Leg& child, const Leg& parent, const LinkKey& key) {
+  const SendTime& invite_time = parent.first_copy_time;
+  const TimeRange times = {std::min(invite_time.earliest, invite_time.latest - kAssumedHepDelay),
+                           std::min(invite_time.latest, child.start) - kOrderingMargin};
+  const std::vector<Leg*> uses = state.legs.get_alias_index().find_legs(parent.id.call_id_hash);
+  const auto is_unexplained = [&](const Leg* other) {
+    // Otherwise one leg without a parent would keep every later one from its own.
+    const auto has_copy_before = [&](const Leg* use) {
+      return follows_invite(*other, use->first_copy_time.latest) ||
+             std::ranges::any_of(use->previous_calls, [&](const PreviousCall& call) {
+               return follows_invite(*other, call.copy_time);
+             });
+    };
+    return other->ancestry.depth == 0 && other->admission != Admission::kShed &&
+           times.contains(other->start) && std::ranges::none_of(uses, has_copy_before);
   };
   return std::ranges::any_of(std::array{&state.legs.get_link_index(), &state.legs.get_expired_link_index()},
                              [&](const LegIndex* index) {
                                return std::ranges::any_of(index->find_legs(make_orphan_key(key.key)),
-                                                          is_earlier);
+                                                          is_unexplained);
                              });
 }
 
@@ -476,9 +491,6 @@ bool names_unknown_parent(const Leg& leg) {
 
 bool awaits_late_copies(const TrackerState& state, const Leg& child, const Leg& parent, const LinkKey& key) {
   if (!names_call_id(key.rule) || !parent.is_started_by_copy || child.is_started_by_copy) return false;
-  const auto follows_time = [&](Timestamp time) {
-    return TimeRange{-kOrderingMargin, kForwardingWindow}.contains(child.start - time);
-  };
   const SendTime& invite_time = parent.first_copy_time;
   const bool is_reused =
       !parent.previous_calls.empty() || state.legs.get_alias_index().count_legs(parent.id.call_id_hash) > 1;
@@ -486,13 +498,13 @@ bool awaits_late_copies(const TrackerState& state, const Leg& child, const Leg& 
     const Leg* other = state.legs.find_leg(id);
     return other && other->ancestry.depth == 0 && other->start < child.start - kForwardingWindow;
   };
-  const bool follows_copy =
-      follows_time(invite_time.latest) && std::ranges::none_of(parent.unproved_children, is_earlier_child);
+  const bool follows_copy = follows_invite(child, invite_time.latest) &&
+                            std::ranges::none_of(parent.unproved_children, is_earlier_child);
   // Of several calls with the Call-ID, only a matching start selects one whose times prove nothing.
-  if (parent.has_late_copy && (is_reused || follows_copy)) {
-    return !follows_copy && (follows_time(invite_time.latest) || !follows_time(invite_time.timestamp) ||
-                             has_earlier_orphan(state, child, key, invite_time.earliest));
-  }
+  if (is_reused && has_earlier_orphan(state, child, parent, key)) return true;
+  if (parent.has_late_copy && (is_reused || follows_copy))
+    return !follows_copy &&
+           (follows_invite(child, invite_time.latest) || !follows_invite(child, invite_time.timestamp));
   // If another call turns out to have the Call-ID, shed_overlapping_calls undoes the link.
   if (state.has_all_copies(child.start) || (!is_reused && state.now >= child.start + kAssumedHepDelay))
     return false;
