@@ -50,16 +50,7 @@ Timestamp get_evaluation_time(const Call& call, Timestamp now) {
 }
 
 std::vector<const pb::Record*> parse_records(const RowSet& legs, google::protobuf::Arena& arena) {
-  std::vector<const pb::Record*> records;
-  for (const auto& [key, row] : legs.rows) {
-    const pb::LegId leg = to_proto(parse_leg_key(key));
-    for (const std::string_view value : split_values(row.values)) {
-      auto* record = google::protobuf::Arena::CreateMessage<pb::Record>(&arena);
-      if (!record->ParseFromArray(value.data(), value.size())) continue;
-      *record->mutable_leg() = leg;
-      records.push_back(record);
-    }
-  }
+  std::vector<const pb::Record*> records = legs.parse_records(arena);
   remove_restored_duplicates(records);
   for (pb::Record& fragment : make_claimed_fragments(records))
     records.push_back(&(*google::protobuf::Arena::CreateMessage<pb::Record>(&arena) = std::move(fragment)));
@@ -451,6 +442,7 @@ std::vector<EvaluatedCall> erase_hidden_records(std::span<const pb::Record* cons
                                                 Timestamp complete_until) {
   const Deletions deletions(records);
   std::map<LegId, RangeSet> ranges_by_leg;
+  std::map<LegId, std::vector<const pb::Record*>> erased_records;
   std::set<LegId> awaiting_legs;
   for (const pb::Record* record : records) {
     const std::optional<TimeRange> range = deletions.find_erasure_range(*record);
@@ -458,6 +450,7 @@ std::vector<EvaluatedCall> erase_hidden_records(std::span<const pb::Record* cons
     RangeSet& ranges = ranges_by_leg[from_proto(record->leg())];
     if (range->end <= complete_until) {
       ranges.add_range(*range);
+      erased_records[from_proto(record->leg())].push_back(record);
     } else {
       awaiting_legs.insert(from_proto(record->leg()));
     }
@@ -472,6 +465,8 @@ std::vector<EvaluatedCall> erase_hidden_records(std::span<const pb::Record* cons
     for (const TimeRange& range : ranges.get_ranges()) {
       pb::Record tombstone = make_record(leg, "", range.start);
       tombstone.mutable_deletion()->set_end(range.end);
+      for (pb::WithheldRange& entry : list_referenced_ranges(std::exchange(erased_records[leg], {})))
+        *tombstone.mutable_deletion()->add_withheld_ranges() = std::move(entry);
       result.required_writes.push_back(make_record_row(std::move(tombstone)));
     }
   }
@@ -553,8 +548,8 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
     if (is_expired) expire_unkept_fragments(call, arena);
     expire_restored_fragments(call, arena);
     for (const CallLeg& leg : call.legs)
-      result.legs.push_back(
-          {leg.id, leg.scope, leg.start, leg.parent, leg.is_start_missed(), leg.find_history()});
+      result.legs.push_back({leg.id, leg.scope, leg.start, leg.parent, leg.is_start_missed(),
+                             leg.find_history(), list_referenced_ranges(leg.records)});
     result.search_leg_index = find_search_leg_index(call);
     if (result.status.ok() && call.deletion_end != 0) {
       finish_deletion(call, coverage.complete_until, result);

@@ -11,6 +11,7 @@
 #include "index/row_losses.h"
 #include "index/rpc_methods.h"
 #include "index/search_terms.h"
+#include "index/withheld_eraser.h"
 #include "manifest/withheld_packets.h"
 #include "records/conversions.h"
 
@@ -171,22 +172,19 @@ class QuorumIndexClient : public IndexClient {
   Task<Status> delete_call(pb::Manifest manifest, Timestamp deadline) override {
     CO_ASSIGN_OR_RETURN(const auto calls,
                         co_await read_calls({from_proto(manifest.legs(0).id())}, manifest.start()));
-    QuorumClient writer = quorum_.limit_write_time(deadline);
-    // Withheld packets go first, because only the call's records refer to them.
-    std::vector<pb::Record> records;
-    for (const EvaluatedCall& call : calls) {
-      for (const pb::WithheldRange& entry : call.manifest.withheld_ranges()) {
-        records.emplace_back(make_record(from_proto(entry.stream()), "", entry.range().start()))
-            .mutable_deletion()
-            ->set_end(entry.range().end());
-      }
-    }
-    if (!records.empty()) CO_RETURN_IF_ERROR(co_await writer.write_records(std::exchange(records, {})));
+    std::vector<pb::Record> tombstones;
+    std::set<LegId> withholding_legs;
     for (const EvaluatedCall& call : calls) {
       std::ranges::move(make_tombstones(call.legs, call.record_range.start, call.deletion_end),
-                        std::back_inserter(records));
+                        std::back_inserter(tombstones));
+      for (const LegScope& leg : call.legs) {
+        if (!leg.withheld_ranges.empty()) withholding_legs.insert(leg.id);
+      }
     }
-    CO_RETURN_IF_ERROR(co_await writer.write_records(std::move(records)));
+    QuorumClient writer = quorum_.limit_write_time(deadline);
+    CO_RETURN_IF_ERROR(co_await writer.write_records(std::move(tombstones)));
+    // The replicas of the tombstones repeat this until nothing is left.
+    co_await erase_withheld_packets(context_, quorum_, std::move(withholding_legs), {});
     if (const Status status = co_await release_kept_blocks(calls); !status.ok())
       spdlog::warn("cannot free the space of the deleted call {}: {}", manifest.id(), get_message(status));
     co_return absl::OkStatus();

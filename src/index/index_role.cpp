@@ -2,6 +2,7 @@
 
 #include "index/backup_restorer.h"
 #include "index/sealer.h"
+#include "index/withheld_eraser.h"
 
 namespace callcap {
 namespace {
@@ -9,7 +10,8 @@ namespace {
 class IndexRole : public Role {
  public:
   IndexRole(NodeContext& context, KeyValueStore& store, Timestamp* resident_mark)
-      : loop_(context.loop),
+      : context_(context),
+        loop_(context.loop),
         replica_(context, store, resident_mark),
         replication_(context, replica_),
         sealer_(context, replica_, replication_),
@@ -29,9 +31,11 @@ class IndexRole : public Role {
     co_await replica_.open_replica();
     loop_.spawn_task(replication_.follow_peers());
     loop_.spawn_task(sealer_.seal_continuously());
+    loop_.spawn_task(erase_withheld_packets_continuously(context_, replica_));
     loop_.spawn_task(restorer_.restore_continuously());
   }
 
+  NodeContext& context_;
   EventLoop& loop_;
   Replica replica_;
   Replication replication_;

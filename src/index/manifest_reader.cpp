@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cluster/registration.h"
 #include "manifest/timeouts.h"
 #include "manifest/withheld_packets.h"
 #include "records/conversions.h"
@@ -41,6 +42,29 @@ Task<StatusOr<CoverageSnapshot>> ManifestReader::read_coverage(std::set<std::str
                              .timelines = CoverageTimelines(rows, *context_.membership.get_view()),
                              .rows = std::move(rows),
                              .outage_summaries = outage_summaries_};
+}
+
+Task<StatusOr<PublishedTimes>> ManifestReader::read_published_times(std::set<std::string> nodes) {
+  const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
+  const Timestamp now = context_.clock.get_time();
+  PublishedTimes times;
+  std::set<std::string> keys;
+  for (const std::string& name : nodes) {
+    const pb::NodeInfo* node = view->find_node(name);
+    const std::optional<TimeRange> range = node ? get_sniffer_range(*node) : TimeRange{0, kMaxTimestamp};
+    // A former sniffer still publishes its log for a short time.
+    if (!range || range->end < now - kSealTimeout) {
+      times[name] = kMaxTimestamp;
+    } else {
+      std::ranges::move(list_recent_coverage_keys(name, now), std::inserter(keys, keys.end()));
+    }
+  }
+  if (keys.empty()) co_return times;
+  CO_ASSIGN_OR_RETURN(const CoverageSnapshot coverage, co_await read_coverage(std::move(keys), kAllShards));
+  const CoverageTable& table = coverage.timelines.get_table(context_.clock.get_timeline());
+  for (const std::string& name : nodes)
+    times.try_emplace(name, CallCoverage(table, name, kMaxTimestamp, kAllShards).get_published_until());
+  co_return times;
 }
 
 Task<RowSet> ManifestReader::read_linked_legs(std::vector<std::string> keys, std::optional<RowSet> key_rows) {

@@ -10,6 +10,7 @@
 #include "index/search_terms.h"
 #include "index/witness_choice.h"
 #include "index/write_marks.h"
+#include "records/conversions.h"
 #include "runtime/synchronization.h"
 
 namespace callcap {
@@ -100,6 +101,20 @@ std::vector<pb::Row> RowSet::get_unreplicated_rows() const {
     if (!row.unreplicated_values.empty()) result.push_back(make_row(key, row.unreplicated_values));
   }
   return result;
+}
+
+std::vector<const pb::Record*> RowSet::parse_records(google::protobuf::Arena& arena) const {
+  std::vector<const pb::Record*> records;
+  for (const auto& [key, row] : rows) {
+    const pb::LegId leg = to_proto(parse_leg_key(key));
+    for (const std::string_view value : split_values(row.values)) {
+      auto* record = google::protobuf::Arena::CreateMessage<pb::Record>(&arena);
+      if (!record->ParseFromArray(value.data(), value.size())) continue;
+      *record->mutable_leg() = leg;
+      records.push_back(record);
+    }
+  }
+  return records;
 }
 
 template <typename Response>

@@ -36,6 +36,8 @@ struct RowSet {
   Timestamp retention_horizon = 0;
 
   std::vector<pb::Row> get_unreplicated_rows() const;
+  // Requires leg rows. Sets Record.leg, and omits malformed values.
+  std::vector<const pb::Record*> parse_records(google::protobuf::Arena& arena) const;
 };
 
 // Reads and writes rows on a majority of their replicas. It asks all replicas and returns with the first

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "base/time_units.h"
-#include "cluster/registration.h"
 #include "index/ticks.h"
 #include "manifest/timeouts.h"
 
@@ -71,23 +70,13 @@ Task<> Sealer::seal_due_calls() {
 
 // Runs beside the sealing rounds, so that a shard without a quorum delays none of them.
 Task<> Sealer::update_complete_time() {
-  const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
-  const Timestamp now = context_.clock.get_time();
-  std::vector<std::string> sniffers;
-  std::set<std::string> keys;
-  for (const pb::NodeInfo& node : view->get_nodes()) {
-    // A former sniffer still publishes its log for a short time.
-    const std::optional<TimeRange> range = get_sniffer_range(node);
-    if (!range || range->end < now - kSealTimeout) continue;
-    sniffers.push_back(node.name());
-    std::ranges::move(list_recent_coverage_keys(node.name(), now), std::inserter(keys, keys.end()));
-  }
-  const StatusOr<CoverageSnapshot> coverage = co_await reader_.read_coverage(std::move(keys), kAllShards);
-  if (coverage.ok()) {
-    const CoverageTable& table = coverage->timelines.get_table(context_.clock.get_timeline());
-    Timestamp time = now;
-    for (const std::string& node : sniffers)
-      time = std::min(time, CallCoverage(table, node, kMaxTimestamp, kAllShards).get_published_until());
+  Timestamp time = context_.clock.get_time();
+  std::set<std::string> nodes;
+  for (const auto view = context_.membership.get_view(); const pb::NodeInfo& node : view->get_nodes())
+    nodes.insert(node.name());
+  const StatusOr<PublishedTimes> published_times = co_await reader_.read_published_times(std::move(nodes));
+  if (published_times.ok()) {
+    for (const auto& [node, published_until] : *published_times) time = std::min(time, published_until);
     // A node can get an INVITE this much later than the traffic that it caused, as a HEP copy or a
     // retransmission.
     complete_until_ = time - kTailDuration;

@@ -16,6 +16,8 @@ std::vector<pb::Record> make_tombstones(std::span<const LegScope> legs, Timestam
         ->set_end(std::min(leg.scope.end, end));
     records.back().mutable_deletion()->set_is_root(has_root && !leg.parent);
     records.back().mutable_deletion()->set_is_start_missed(leg.is_start_missed);
+    records.back().mutable_deletion()->mutable_withheld_ranges()->Assign(leg.withheld_ranges.begin(),
+                                                                         leg.withheld_ranges.end());
     write_dialog_history(leg.history, *records.back().mutable_deletion());
   }
   const auto add_linked_leg = [&](size_t index, size_t linked_index) {

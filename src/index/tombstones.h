@@ -12,6 +12,7 @@ struct LegScope {
   std::optional<LegId> parent;
   bool is_start_missed = false;
   DialogHistory history;
+  std::vector<pb::WithheldRange> withheld_ranges;
 };
 
 // Returns the records that erase the call of `legs` up to `end`. Each names its leg's parent and children, so

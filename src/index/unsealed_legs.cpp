@@ -52,16 +52,21 @@ void UnsealedLegs::apply_row(const RowView& row, Timestamp now, google::protobuf
         has_unconfirmed_seal |= is_unconfirmed_seal(&record);
         break;
       }
-      // The next read turns a claim into a fragment.
+      // The next read turns a claim into a fragment, or erases the gap of a deleted call.
       case pb::Record::kGap:
-        if (parse_message<pb::Record>(value).gap().claims_withheld()) track_leg(id, header.time, now);
+        if (parse_record(value, arena).gap().has_withheld_stream()) track_leg(id, header.time, now);
+        break;
+      case pb::Record::kWithheldOwners:
+        withheld_checks_.add_row(id, now);
         break;
       // Fragments can have arrived while the blocks were copied.
       case pb::Record::kKeep:
         track_kept_leg(id, header.time, now);
         break;
       case pb::Record::kDeletion: {
-        const Timestamp end = parse_message<pb::Record>(value).deletion().end();
+        const pb::DeletionRecord& deletion = parse_record(value, arena).deletion();
+        const Timestamp end = deletion.end();
+        if (!deletion.withheld_ranges().empty()) withheld_checks_.add_row(id, now);
         finished.add_range({header.time, end});
         if (const auto leg = legs_.find(id); leg != legs_.end() && leg->second.last_record_time >= end)
           leg->second.may_await_erasure = true;
@@ -171,6 +176,7 @@ void UnsealedLegs::remove_leg(const LegId& leg, Timestamp read_time) {
 }
 
 void UnsealedLegs::remove_shards(ShardMask shards) {
+  withheld_checks_.remove_shards(shards);
   const std::lock_guard lock(mutex_);
   absl::erase_if(legs_, [&](const auto& entry) { return get_leg_shard(entry.first) & shards; });
   absl::erase_if(unstored_terms_, [&](const auto& entry) { return get_leg_shard(entry.first.leg) & shards; });
@@ -178,7 +184,7 @@ void UnsealedLegs::remove_shards(ShardMask shards) {
 
 bool UnsealedLegs::contains_leg(const LegId& leg) const {
   const std::lock_guard lock(mutex_);
-  return legs_.contains(leg);
+  return legs_.contains(leg) || withheld_checks_.contains_row(leg);
 }
 
 size_t UnsealedLegs::get_leg_count() const {

@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "index/row.h"
+#include "index/withheld_checks.h"
 #include "manifest/manifest_id.h"
 
 namespace callcap {
@@ -30,6 +31,8 @@ class UnsealedLegs {
   void remove_leg(const LegId& leg, Timestamp read_time);
   void remove_shards(ShardMask shards);
 
+  WithheldChecks& get_withheld_checks() { return withheld_checks_; }
+  // Includes the rows of get_withheld_checks.
   bool contains_leg(const LegId& leg) const;
   size_t get_leg_count() const;
   // Returns, in any order, the search positions of the legs that match the conditions and shards of
@@ -70,6 +73,7 @@ class UnsealedLegs {
   mutable std::mutex mutex_;
   absl::flat_hash_map<LegId, Leg> legs_;
   absl::btree_map<ManifestId, std::string> unstored_terms_;
+  WithheldChecks withheld_checks_;
 };
 
 }  // namespace callcap

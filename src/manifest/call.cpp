@@ -401,7 +401,7 @@ Timestamp get_signaling_time(const pb::Record& record) {
 }
 
 std::vector<Call> assemble_calls(std::vector<const pb::Record*> records, Timestamp removal_horizon) {
-  std::erase_if(records, [](const pb::Record* record) { return record->has_withheld(); });
+  std::erase_if(records, [](const pb::Record* record) { return is_stream_record(*record); });
   const Deletions deletions(records);
   std::erase_if(records, [&](const pb::Record* record) { return deletions.hides_record(*record); });
   sort_and_deduplicate(records);

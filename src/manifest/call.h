@@ -79,6 +79,11 @@ struct Call {
 // of the callee knows it by the callee's tag.
 bool is_alias(const CallLeg& leg, const CallLeg& original);
 
+// True if `record` is in the row of a withheld stream, and so in no call.
+inline bool is_stream_record(const pb::Record& record) {
+  return record.has_withheld() || record.has_withheld_owners();
+}
+
 // The time that decides which use of a LegId has `record`.
 Timestamp get_scope_time(const pb::Record& record);
 

@@ -39,6 +39,10 @@ struct CoverageHistory {
 // The coverage of all sniffer nodes, by name.
 using CoverageTable = std::map<std::string, CoverageHistory, std::less<>>;
 
+// By node, the time before which it has published everything. It is kMaxTimestamp for a node that is no
+// longer a sniffer, or never was one.
+using PublishedTimes = std::map<std::string, Timestamp>;
+
 // Returns the shortest list that is equivalent to `entries`. A node has captured a time if any of its
 // entries captured it. The result does not depend on order or duplicates.
 std::vector<pb::Coverage> merge_coverage(const std::vector<pb::Coverage>& entries);

@@ -202,7 +202,7 @@ const Deletions::Tombstone* Deletions::find_tombstone(const LegId& leg, Timestam
 }
 
 std::optional<TimeRange> Deletions::find_erasure_range(const pb::Record& record) const {
-  if (tombstones_.empty() || record.has_deletion() || record.has_withheld()) return std::nullopt;
+  if (tombstones_.empty() || record.has_deletion() || is_stream_record(record)) return std::nullopt;
   const Timestamp time = get_scope_time(record);
   const Tombstone* tombstone = find_tombstone(from_proto(record.leg()), time);
   return tombstone ? std::optional(TimeRange{tombstone->hidden_range.start, time + 1}) : std::nullopt;

@@ -586,10 +586,18 @@ std::vector<pb::ManifestGap> find_live_gaps(const Call& call, const CallEnd& end
 std::vector<pb::ManifestGap> find_provisional_gaps(const Call& call, CallEnd end,
                                                    const CoverageTable& coverage, Timestamp now) {
   const Timestamp due_time = get_slice_start(get_slice(now - kPublicationDelay));
-  if (due_time <= call.get_start()) return {};
-  if (end.is_open) end.time = due_time;
+  // The time that is not due is no outage, although an outage in it could hide earlier packets.
+  CoverageTable expected_coverage = coverage;
+  for (const std::string& node : call.get_nodes()) {
+    const CallCoverage published(coverage, node, call.get_start(), call.get_shards());
+    *expected_coverage[node].entries.emplace_back().mutable_range() =
+        to_proto(TimeRange{std::max(due_time, published.get_published_until()), kMaxTimestamp});
+  }
+  // A call whose first record is not due has earlier packets if its setup was missed.
+  const Timestamp window_end = std::max(due_time, call.get_start() + 1);
+  if (end.is_open) end.time = window_end;
   std::vector<pb::ManifestGap> gaps =
-      find_gaps_until(call, end, coverage, std::min(due_time, end.time + kTailDuration));
+      find_gaps_until(call, end, expected_coverage, std::min(window_end, end.time + kTailDuration));
   std::erase_if(gaps, [&](const pb::ManifestGap& gap) { return gap.range().start() >= due_time; });
   return gaps;
 }

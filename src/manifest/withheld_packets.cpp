@@ -4,6 +4,30 @@
 #include "records/conversions.h"
 
 namespace callcap {
+namespace {
+
+// By stream and WithheldRange.is_resolved.
+using WithheldSlices = std::map<std::pair<LegId, bool>, RangeSet>;
+
+void add_gap_slice(const pb::GapRecord& gap, bool is_resolved, WithheldSlices& slices) {
+  slices[{from_proto(gap.withheld_stream()), is_resolved}].add_range(
+      get_slice_range(get_slice(gap.range().start())));
+}
+
+std::vector<pb::WithheldRange> make_withheld_ranges(const WithheldSlices& slices) {
+  std::vector<pb::WithheldRange> result;
+  for (const auto& [key, ranges] : slices) {
+    for (const TimeRange& range : ranges.get_ranges()) {
+      pb::WithheldRange& entry = result.emplace_back();
+      *entry.mutable_stream() = to_proto(key.first);
+      *entry.mutable_range() = to_proto(range);
+      entry.set_is_resolved(key.second);
+    }
+  }
+  return result;
+}
+
+}  // namespace
 
 std::vector<LegId> list_claimed_streams(std::span<const pb::Record> records) {
   std::set<uint64_t> resolved_keys;
@@ -51,24 +75,21 @@ std::vector<pb::WithheldRange> list_withheld_ranges(const Call& call) {
     own_keys.insert(record->fragment().resolved_gap_keys().begin(),
                     record->fragment().resolved_gap_keys().end());
 
-  std::map<std::pair<LegId, bool>, RangeSet> slices;  // By stream and WithheldRange.is_resolved.
+  WithheldSlices slices;
   for (const pb::Record* record : gaps) {
     const pb::GapRecord& gap = record->gap();
     const bool is_resolved = resolved_keys.contains(gap.key());
-    if (is_resolved && !own_keys.contains(gap.key())) continue;
-    slices[{from_proto(gap.withheld_stream()), is_resolved}].add_range(
-        get_slice_range(get_slice(gap.range().start())));
+    if (!is_resolved || own_keys.contains(gap.key())) add_gap_slice(gap, is_resolved, slices);
   }
-  std::vector<pb::WithheldRange> result;
-  for (const auto& [key, ranges] : slices) {
-    for (const TimeRange& range : ranges.get_ranges()) {
-      pb::WithheldRange& entry = result.emplace_back();
-      *entry.mutable_stream() = to_proto(key.first);
-      *entry.mutable_range() = to_proto(range);
-      entry.set_is_resolved(key.second);
-    }
+  return make_withheld_ranges(slices);
+}
+
+std::vector<pb::WithheldRange> list_referenced_ranges(std::span<const pb::Record* const> records) {
+  WithheldSlices slices;
+  for (const pb::Record* record : records) {
+    if (record->gap().has_withheld_stream()) add_gap_slice(record->gap(), /*is_resolved=*/false, slices);
   }
-  return result;
+  return make_withheld_ranges(slices);
 }
 
 void add_shared_ssrcs(const Call& call, pb::Manifest& manifest) {

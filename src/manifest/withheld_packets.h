@@ -19,6 +19,9 @@ pb::Record make_withheld_fragment(const pb::Record& withheld, const LegId& leg, 
 // Returns the stored packets that may be those of `call`.
 std::vector<pb::WithheldRange> list_withheld_ranges(const Call& call);
 
+// Returns the ranges to which the gaps among `records` refer, also the void ones.
+std::vector<pb::WithheldRange> list_referenced_ranges(std::span<const pb::Record* const> records);
+
 // Sets `shared_ssrcs` in the gaps of `manifest`.
 void add_shared_ssrcs(const Call& call, pb::Manifest& manifest);
 

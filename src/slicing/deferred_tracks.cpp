@@ -189,7 +189,8 @@ void DeferredTracks::resolve_retained_tracks(size_t byte_limit) {
 void DeferredTracks::retain_track(DeferredTrack deferred, const OwnershipSummary& summary) {
   if (deferred.is_part && summary.sole_owner) claim_packets(deferred, summary.sole_owner->get_call());
   if (summary.has_captured) emit_packets(deferred);
-  if (summary.has_captured || summary.has_candidates) report_gaps(deferred);
+  if ((summary.has_captured || summary.has_candidates) && report_gaps(deferred))
+    report_owners(deferred, /*is_final=*/false);
   unblock_coverage(deferred, true);
   retained_tracks_.push_back(std::move(deferred));
 }
@@ -202,6 +203,7 @@ void DeferredTracks::store_last_track(bool is_overdue) {
   if (summary.range_count == 1 && deferred.emitted_ranges.empty()) {
     store_packets(deferred);
     free_packets(deferred);
+    report_owners(deferred, /*is_final=*/false);
   } else if (is_overdue || !summary.has_unknown_candidate) {
     // A part can be claimed only as a whole, and the binding of an unknown call can divide it.
     store_parts();
@@ -222,6 +224,7 @@ void DeferredTracks::store_parts() {
     byte_count_ += part.get_byte_count();
     store_packets(part);
     free_packets(part);
+    report_owners(part, /*is_final=*/false);
     retained_tracks_.push_back(std::move(part));
   }
 }
@@ -232,7 +235,37 @@ void DeferredTracks::claim_packets(DeferredTrack& deferred, const CallReference&
   pb::GapRecord& claim = add_gap(deferred, call.leg, deferred.range, true);
   claim.set_claims_withheld(true);
   claim.set_key(get_track_gap_key(deferred));
-  output_.records.back().set_time(std::max(call.call_start, std::min(call.time, deferred.range.start)));
+  const Timestamp time = std::max(call.call_start, std::min(call.time, deferred.range.start));
+  output_.records.back().set_time(time);
+  add_owners_record(deferred, {{call.leg, time}}, /*is_final=*/true);
+}
+
+void DeferredTracks::report_owners(const DeferredTrack& deferred, bool is_final) {
+  if (deferred.is_claimed || (deferred.storage == Storage::kNone && !deferred.is_omitted())) return;
+  std::map<LegId, Timestamp> owners;
+  for (const auto* gaps : {&deferred.owner_gaps, &deferred.candidate_gaps}) {
+    for (const auto& [leg, range] : *gaps) {
+      if (range.overlaps(deferred.range)) owners.emplace(leg, range.start);
+    }
+  }
+  if (is_final || !owners.empty()) add_owners_record(deferred, owners, is_final);
+}
+
+void DeferredTracks::add_owners_record(const DeferredTrack& deferred,
+                                       const std::map<LegId, Timestamp>& owners, bool is_final) {
+  if (!options_.stores_withheld_packets) return;
+  const TimeRange range = deferred.is_part ? deferred.range : get_slice_range(deferred.get_slice());
+  const LegId stream = get_withheld_stream_id(get_stream(deferred));
+  pb::WithheldOwnersRecord& record =
+      *output_.records.emplace_back(make_record(stream, options_.node, range.start))
+           .mutable_withheld_owners();
+  record.set_end(range.end);
+  record.set_is_final(is_final);
+  for (const auto& [leg, time] : owners) {
+    pb::WithheldOwnersRecord::Owner& owner = *record.add_owners();
+    *owner.mutable_leg() = to_proto(leg);
+    owner.set_time(time);
+  }
 }
 
 void DeferredTracks::evict_track(DeferredTrack& deferred) {
@@ -270,11 +303,12 @@ void DeferredTracks::release_track(DeferredTrack& deferred) {
     (summary.has_candidates ? output_.ambiguous_packet_count : output_.discarded_packet_count) +=
         unemitted_count;
   }
+  unblock_coverage(deferred, false);
   if (deferred.is_part && is_decided && !summary.has_unattributed) resolve_slice_gaps(deferred);
   // At the end of the input, a verdict is final without the evidence that another replay may get.
   if (is_decided && (!summary.has_unattributed || (!is_flushing_ && !summary.has_unknown_candidate)))
     dismiss_candidates(deferred);
-  unblock_coverage(deferred, false);
+  report_owners(deferred, /*is_final=*/!is_flushing_ || (is_decided && !summary.has_unattributed));
   byte_count_ -= deferred.get_byte_count();
   owners_.mark_released(deferred.stream, deferred.range);
   if (--state.track_count > 0) return;
@@ -353,9 +387,10 @@ pb::GapRecord& DeferredTracks::add_gap(const DeferredTrack& deferred, const LegI
   return gap;
 }
 
-void DeferredTracks::report_gaps(DeferredTrack& deferred) {
+bool DeferredTracks::report_gaps(DeferredTrack& deferred) {
   // The engine that saved the checkpoint resolves a blocking track before its coverage passes the checkpoint.
-  if (!deferred.is_in_memory() && deferred.blocks_coverage) return;
+  if (!deferred.is_in_memory() && deferred.blocks_coverage) return false;
+  const size_t record_count = output_.records.size();
   const StreamHistory& stream = get_stream(deferred);
   std::map<std::pair<LegId, bool>, TimeRange> gaps;
   visit_ranges(stream, deferred.range, [&](const StreamRange& range, const TimeRange& overlap) {
@@ -381,18 +416,21 @@ void DeferredTracks::report_gaps(DeferredTrack& deferred) {
       output_.records.push_back(std::move(copy));
     }
   }
+  return output_.records.size() > record_count;
 }
 
 // The verdict of a pending range gives a gap for its released packets only to the calls that the preceding
 // range does not name.
-void DeferredTracks::report_pending_ranges(const DeferredTrack& deferred) {
+void DeferredTracks::report_pending_ranges(DeferredTrack& deferred) {
   const StreamHistory& stream = get_stream(deferred);
   visit_ranges(stream, deferred.range, [&](const StreamRange& range, const TimeRange& overlap) {
     if (range.state != StreamRange::State::kPending || is_published(deferred, overlap)) return;
     size_t index = stream.find_range_index(range.start);
     while (index > 0 && stream.ranges[index].state == StreamRange::State::kPending) --index;
-    for (const LegId& leg : stream.ranges[index].verdict.get_affected_legs())
+    for (const LegId& leg : stream.ranges[index].verdict.get_affected_legs()) {
       add_gap(deferred, leg, overlap, false);
+      deferred.candidate_gaps.emplace(leg, overlap);
+    }
   });
 }
 
@@ -406,7 +444,7 @@ void DeferredTracks::resolve_slice_gaps(const DeferredTrack& deferred) {
   for (const LegId& leg : owners) add_gap(deferred, leg, deferred.range, false).set_is_resolved(true);
 }
 
-void DeferredTracks::dismiss_candidates(const DeferredTrack& deferred) {
+void DeferredTracks::dismiss_candidates(DeferredTrack& deferred) {
   if (deferred.candidate_gaps.empty()) return;
   std::set<LegId> remaining_legs;
   visit_ranges(get_stream(deferred), get_slice_range(deferred.get_slice()),
@@ -421,6 +459,8 @@ void DeferredTracks::dismiss_candidates(const DeferredTrack& deferred) {
     gap.set_is_resolved(true);
     for (const LegId& remaining : remaining_legs) *gap.add_owners() = to_proto(remaining);
   }
+  std::erase_if(deferred.candidate_gaps,
+                [&](const auto& gap) { return !remaining_legs.contains(gap.first); });
 }
 
 // The key is published even if this engine reported no gap, because a replay of the log may have.
@@ -495,6 +535,8 @@ void DeferredTracks::store_packets(DeferredTrack& deferred) {
   Timestamp& stored_until = streams_.at(deferred.stream).stored_until;
   stored_until = std::max(stored_until, deferred.range.end);
   fragments.emit_fragments(options_, deferred.get_slice(), output_.fragments);
+  // A tombstone can then erase one part of the slice.
+  if (deferred.is_part) output_.fragments.back().record.set_time(deferred.range.start);
 }
 
 void DeferredTracks::free_packets(DeferredTrack& deferred) {

@@ -122,12 +122,17 @@ class DeferredTracks {
 
   pb::GapRecord& add_gap(const DeferredTrack& deferred, const LegId& leg, const TimeRange& range,
                          bool is_owner);
-  void report_gaps(DeferredTrack& deferred);
-  void report_pending_ranges(const DeferredTrack& deferred);
+  // Returns true if it has reported a new or wider gap.
+  bool report_gaps(DeferredTrack& deferred);
+  void report_pending_ranges(DeferredTrack& deferred);
+  // Publishes the legs with a gap for the track, if it may be stored as withheld and is not claimed.
+  void report_owners(const DeferredTrack& deferred, bool is_final);
+  void add_owners_record(const DeferredTrack& deferred, const std::map<LegId, Timestamp>& owners,
+                         bool is_final);
   // Voids the gaps of the legs that own packets of the part's stream and slice.
   void resolve_slice_gaps(const DeferredTrack& deferred);
   // Voids the gaps of the legs that can own no packet of the track's stream and slice.
-  void dismiss_candidates(const DeferredTrack& deferred);
+  void dismiss_candidates(DeferredTrack& deferred);
 
   const FragmentOptions& options_;
   StreamOwners& owners_;

@@ -261,6 +261,16 @@ class LateLegDeletionTest : public DeletionTest {
                      child.make_fragment("proxy", child.start), link, counterpart});
   }
 
+  // Isolates "relay", which has the INVITE of a later call with the deleted LegId.
+  void publish_child_of_unpublished_later_call() {
+    cluster->set_node_isolated("relay", true);
+    cluster->run_for(10 * kSecond);
+    const TestLeg later = make_leg(leg.call_id);
+    get_publisher("relay").publish_record(later.make_state("relay", later.start + kSecond));
+    cluster->run_for(kSecond);
+    publish_child(make_leg("child"), later);
+  }
+
   bool has_record(const std::string& replica, const TestLeg& row_leg) {
     pb::ReadRowsRequest request;
     request.mutable_selection()->add_keys(make_leg_key(row_leg.get_id()));
@@ -304,12 +314,7 @@ TEST_F(LateLegDeletionTest, KnownIssueErasureWaitsForASnifferThatIsDown) {
 }
 
 TEST_F(LateLegDeletionTest, LaterCallIsNotErasedIfItsInviteIsTheFirstOfAMediaNodeThatIsCutOffForLong) {
-  cluster->set_node_isolated("relay", true);
-  cluster->run_for(10 * kSecond);
-  const TestLeg later = make_leg(leg.call_id);
-  get_publisher("relay").publish_record(later.make_state("relay", later.start + kSecond));
-  cluster->run_for(kSecond);
-  publish_child(make_leg("child"), later);
+  publish_child_of_unpublished_later_call();
   cluster->run_for(16 * kMinute);
   cluster->set_node_isolated("relay", false);
   cluster->run_for(kMinute);
@@ -317,12 +322,7 @@ TEST_F(LateLegDeletionTest, LaterCallIsNotErasedIfItsInviteIsTheFirstOfAMediaNod
 }
 
 TEST_F(LateLegDeletionTest, ChildOfALaterCallWithTheDeletedLegIdIsNotErased) {
-  cluster->set_node_isolated("relay", true);
-  cluster->run_for(10 * kSecond);
-  const TestLeg later = make_leg(leg.call_id);
-  get_publisher("relay").publish_record(later.make_state("relay", later.start + kSecond));
-  cluster->run_for(kSecond);
-  publish_child(make_leg("child"), later);
+  publish_child_of_unpublished_later_call();
   cluster->run_for(5 * kMinute);
   cluster->set_node_isolated("relay", false);
   cluster->run_for(2 * kMinute);

@@ -20,6 +20,14 @@ class KeptCallDeletionTest : public KeptCallFixture {
     co_return co_await delete_unkept_call(context, get_roles(node).get_index_client(), call);
   }
 
+  // Deletes the call "first" through "index2".
+  Duration measure_deletion_duration() {
+    const pb::Manifest call = find_calls("first").at(0);
+    const Timestamp start = cluster->get_time();
+    EXPECT_EQ(get_node("index2").run_task(delete_after("index2", call, 0)), absl::OkStatus());
+    return cluster->get_time() - start;
+  }
+
   static Task<> store_result(Task<Status> task, Status& result) { result = co_await std::move(task); }
 };
 
@@ -72,10 +80,7 @@ TEST_F(KeptCallDeletionTest, PausedDeletionErasesNoCallWhoseKeepWasConfirmed) {
   for (int index = 0; index < kCallCount; ++index) send_call("call" + std::to_string(index), kSecond);
   cluster->run_for(60 * kSecond);
   SimulatedNode& deleting_node = get_node("index2");
-  const pb::Manifest first_call = find_calls("first").at(0);
-  const Timestamp start = cluster->get_time();
-  ASSERT_TRUE(deleting_node.run_task(delete_after("index2", first_call, 0)).ok());
-  const Duration deletion_duration = cluster->get_time() - start;
+  const Duration deletion_duration = measure_deletion_duration();
   std::set<absl::StatusCode> keep_codes;
   for (int index = 0; index < kCallCount; ++index) {
     const pb::Manifest call = find_calls("call" + std::to_string(index)).at(0);
@@ -101,10 +106,7 @@ class FailedDeletionTest : public KeptCallDeletionTest, public ::testing::WithPa
 TEST_P(FailedDeletionTest, LaterKeepEitherSucceedsForGoodOrFindsTheCallDeleted) {
   constexpr int kStepCount = 8;
   SimulatedNode& deleting_node = get_node("index2");
-  const pb::Manifest first_call = find_calls("first").at(0);
-  const Timestamp start = cluster->get_time();
-  ASSERT_TRUE(deleting_node.run_task(delete_after("index2", first_call, 0)).ok());
-  const Duration deletion_duration = cluster->get_time() - start;
+  const Duration deletion_duration = measure_deletion_duration();
   std::set<absl::StatusCode> keep_codes;
   for (int step = 1; step < kStepCount; ++step) {
     send_call("call" + std::to_string(step), kSecond);

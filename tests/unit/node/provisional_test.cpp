@@ -43,6 +43,22 @@ TEST_F(ProvisionalTest, OutageOfTheNodeWithTheLastPacketsIsAGap) {
   EXPECT_GE(gap.range().end(), failure_time + 27 * kSecond);
 }
 
+TEST_F(ProvisionalTest, CallWhoseByeIsItsFirstRecordHasAGapAtOnce) {
+  get_node("gateway").lose_power();
+  const Timestamp setup_time = get_node("index3").get_context().clock.get_time() + kSecond;
+  send_call("call", 70 * kSecond);
+  cluster->run_for(30 * kSecond);
+  reboot_node("gateway");
+  const std::vector<pb::Manifest> manifests = poll_call("call", 70);
+  ASSERT_GT(manifests.size(), 20u);
+  for (const pb::Manifest& manifest : manifests) {
+    EXPECT_TRUE(std::ranges::any_of(manifest.gaps(), [&](const pb::ManifestGap& gap) {
+      return gap.node() == "gateway" && gap.range().start() <= setup_time &&
+             gap.range().end() > setup_time + kSecond;
+    })) << &manifest - manifests.data();
+  }
+}
+
 TEST_F(ProvisionalTest, CallsWithoutStoredPacketsHaveDistinctRevisions) {
   std::set<std::string> revisions;
   for (const char* call_id : {"first", "second"}) {
