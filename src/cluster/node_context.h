@@ -33,6 +33,7 @@ struct NodeContext {
   std::atomic<Duration> rtp_header_retention = 0;
   ObjectStore* object_store = nullptr;  // Null without --object-store.
   Duration object_store_after = 0;
+  uint64_t max_deletion_log_size = uint64_t{1} << 30;  // See index/deletion_log.h.
   // What this node has received from each index node, as in pb::WriteMarks. See index/write_marks.h.
   struct WriteMarks {
     Timestamp mark = 0;

@@ -76,6 +76,7 @@ Task<Status> BackupRestorer::restore_file(std::string path) {
   CO_ASSIGN_OR_RETURN(const pb::BackupPart last_part, co_await run_job([&] {
                         return verify_backup(*file, get_cluster_id(context_.hash_key));
                       }));
+  CO_RETURN_IF_ERROR(co_await wait_for_deletion_log(path, std::ranges::max(last_part.complete_times())));
   progress_message_ = fmt::format("the restore of {} is at byte 0", path);
   const Timestamp horizon = last_part.retention_horizon();
   // A horizon in the future is from before a step back of cluster time.
@@ -116,6 +117,17 @@ Task<Status> BackupRestorer::restore_file(std::string path) {
   co_await write_rows(std::move(restorations));
   spdlog::info("restored {}", path);
   co_return co_await run_job([&] { return context_.disk.remove_file(path); });
+}
+
+Task<Status> BackupRestorer::wait_for_deletion_log(std::string path, Timestamp backup_time) {
+  Status status = deletion_replay_.check_entries_since(backup_time);
+  while (absl::IsUnavailable(status)) {
+    progress_message_ = fmt::format("the restore of {} waits, because {}", path, get_message(status));
+    status = deletion_replay_.check_entries_since(backup_time);
+    // The other replicas apply the same entries within this time.
+    co_await sleep_for(context_.loop, kMaintenanceTick.interval);
+  }
+  co_return status;
 }
 
 // The sealers then copy the restored blocks of the calls that were kept after the backup.

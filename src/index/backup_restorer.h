@@ -1,5 +1,6 @@
 #pragma once
 
+#include "index/deletion_replay.h"
 #include "index/quorum_client.h"
 #include "index/rpc_methods.h"
 
@@ -9,7 +10,7 @@ namespace callcap {
 // file. Used on the event loop only.
 class BackupRestorer {
  public:
-  explicit BackupRestorer(NodeContext& context) : context_(context), quorum_(context, kIndexRpcTimeout) {}
+  BackupRestorer(NodeContext& context, const DeletionReplay& deletion_replay) : context_(context), deletion_replay_(deletion_replay), quorum_(context, kIndexRpcTimeout) {}
 
   // Never returns.
   Task<> restore_continuously();
@@ -18,11 +19,13 @@ class BackupRestorer {
  private:
   Task<Status> restore_files();
   Task<Status> restore_file(std::string path);
+  Task<Status> wait_for_deletion_log(std::string path, Timestamp backup_time);
   Task<Status> rewrite_keep_records();
   // Retries until a quorum has `rows`.
   Task<> write_rows(std::vector<pb::Row> rows);
 
   NodeContext& context_;
+  const DeletionReplay& deletion_replay_;
   QuorumClient quorum_;
   std::string progress_message_;  // Empty unless a restore is running.
   Status status_;

@@ -25,11 +25,10 @@ uint64_t hash_log_entry(const pb::DeletionLogEntry& entry);
 // only.
 class DeletionLog {
  public:
-  static constexpr uint64_t kMaxSize = uint64_t{1} << 30;
   static constexpr uint64_t kPageSize = uint64_t{1} << 20;
 
   // Above `max_size`, the oldest file is removed.
-  DeletionLog(EventLoop& loop, Disk& disk, uint64_t max_size = kMaxSize)
+  DeletionLog(EventLoop& loop, Disk& disk, uint64_t max_size)
       : loop_(loop), disk_(disk), max_size_(max_size), write_finished_(loop) {}
 
   // Call it first, until it succeeds.

@@ -14,9 +14,6 @@ namespace {
 constexpr size_t kRequiredWitnessCount = 2;
 constexpr Duration kRetryDelay = 2 * kSecond;
 constexpr Duration kOwnLogRetryDelay = 20 * kMillisecond;
-// A page can have 10,000 signatures to verify.
-constexpr Duration kAppendTimeout = 30 * kSecond;
-constexpr size_t kMaxPageCount = 2 * DeletionLog::kMaxSize / DeletionLog::kPageSize;
 constexpr size_t kMaxCandidateCount = size_t{1} << 20;
 
 // Returns the entries of `page` in `shards` that `rows` lacks and has not superseded.
@@ -32,15 +29,6 @@ StatusOr<pb::RowBatch> find_missing_entries(const RowStore& rows, const pb::Dele
       *candidates.add_rows() = make_row(entry.key(), entry.values());
   }
   return rows.find_missing_values(candidates);
-}
-
-Task<Status> append_to_own_log(NodeContext& context, std::vector<pb::DeletionLogEntry> entries,
-                               std::string supplier) {
-  if (entries.empty()) co_return absl::OkStatus();
-  pb::DeletionLogBatch batch = make_log_batch(std::move(entries));
-  batch.set_supplier(std::move(supplier));
-  co_return (co_await context.peers.call_rpc(context.name, kAppendDeletionLog, batch, kAppendTimeout))
-      .status();
 }
 
 }  // namespace
@@ -102,7 +90,8 @@ Task<Status> DeletionReplay::read_witness(std::string node, bool is_index, const
   const uint64_t node_hash = hash_text(node);
   pb::ReadDeletionLogRequest request;
   *request.mutable_known_day_digests() = own.day_digests();
-  for (size_t page_count = 0; page_count < kMaxPageCount; ++page_count) {
+  const size_t max_page_count = 2 * context_.max_deletion_log_size / DeletionLog::kPageSize + 1;
+  for (size_t page_count = 0; page_count < max_page_count; ++page_count) {
     CO_ASSIGN_OR_RETURN(const pb::DeletionLogPage page, co_await read_deletion_log(context_, node, request));
     std::vector<pb::DeletionLogEntry> accepted;
     std::vector<pb::DeletionLogEntry> signed_entries;
@@ -126,7 +115,8 @@ Task<Status> DeletionReplay::read_witness(std::string node, bool is_index, const
 
 Task<Status> DeletionReplay::apply_entries(ShardMask shards) {
   const ShardMask queried_shards = queried_shards_;
-  if (shards == 0 || replica_.is_salvaging()) co_return absl::OkStatus();
+  const bool has_read_quorum = list_awaited_observers().empty();
+  if (replica_.is_salvaging()) co_return absl::OkStatus();
   if (generation_ != replica_.get_generation()) cursor_shards_ = replayed_shards_ = 0;
   generation_ = replica_.get_generation();
   if (shards & ~std::exchange(cursor_shards_, shards)) cursor_.Clear();
@@ -134,6 +124,7 @@ Task<Status> DeletionReplay::apply_entries(ShardMask shards) {
   for (bool has_more = true; has_more;) {
     pb::ReadDeletionLogRequest request;
     *request.mutable_cursor() = cursor_;
+    request.set_is_digest_only(shards == 0);
     CO_ASSIGN_OR_RETURN(const pb::DeletionLogPage page,
                         co_await read_deletion_log(context_, context_.name, request));
     if (!page.entries().empty()) {
@@ -151,7 +142,28 @@ Task<Status> DeletionReplay::apply_entries(ShardMask shards) {
     has_more = page.has_more();
   }
   replayed_shards_ = shards & queried_shards & queried_shards_;
+  has_applied_quorum_ = has_read_quorum;
   co_return absl::OkStatus();
+}
+
+std::vector<std::string> DeletionReplay::list_awaited_observers() const {
+  const LogObservers observers = list_log_observers(*context_.membership.get_view());
+  std::vector<std::string> names = observers.names;
+  const size_t answer_count =
+      std::erase_if(names, [this](const std::string& name) { return answered_witnesses_.contains(name); });
+  if (answer_count >= observers.get_read_quorum()) names.clear();
+  return names;
+}
+
+Status DeletionReplay::check_entries_since(Timestamp time) const {
+  if (time > 0 && time < dropped_until_) {
+    return absl::FailedPreconditionError(
+        fmt::format("the rows are from {}, and the deletion log lacks the requests before {}",
+                    format_time(time), format_time(dropped_until_)));
+  }
+  if (has_applied_quorum_) return absl::OkStatus();
+  return absl::UnavailableError(fmt::format("the rows may lack a deletion that is in the log of one of {}",
+                                            fmt::join(list_awaited_observers(), ", ")));
 }
 
 void DeletionReplay::report_status(pb::NodeStatus& status) const {
@@ -159,7 +171,7 @@ void DeletionReplay::report_status(pb::NodeStatus& status) const {
   if (dropped_until_ <= std::max<Timestamp>(0, context_.get_retention_horizon())) return;
   raise_alert(
       status, "table_full",
-      fmt::format("the deletion log is full, so an index backup or disk from before {} can undo deletions",
+      fmt::format("the deletion log is full, so an index backup or disk from before {} is refused",
                   format_time(dropped_until_)));
 }
 

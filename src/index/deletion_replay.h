@@ -27,9 +27,14 @@ class DeletionReplay {
   ShardMask get_replayed_shards() const {
     return generation_ == replica_.get_generation() ? replayed_shards_ : 0;
   }
+  // Fails unless this node's log has the entries that can have followed rows from `time`, which is 0 if it is
+  // unknown. The error is Unavailable until a read quorum of the LogObservers has answered.
+  Status check_entries_since(Timestamp time) const;
   void report_status(pb::NodeStatus& status) const;
 
  private:
+  // Returns the LogObservers that have not answered, or none if a read quorum has.
+  std::vector<std::string> list_awaited_observers() const;
   Task<Status> query_witnesses(bool asks_suspected_nodes);
   // Returns once this node's log has the accepted entries of `node`. `own` has its digests.
   Task<Status> read_witness(std::string node, bool is_index, const pb::DeletionLogPage& own);
@@ -47,6 +52,7 @@ class DeletionReplay {
   pb::DeletionLogCursor cursor_;
   ShardMask cursor_shards_ = 0;  // Those that have the entries before `cursor_`.
   ShardMask replayed_shards_ = 0;
+  bool has_applied_quorum_ = false;  // `replayed_shards_` have the entries of a read quorum.
   uint64_t generation_ = 0;
   // As in DeletionLogPage.
   uint64_t log_size_ = 0;

@@ -10,8 +10,10 @@ namespace callcap {
 namespace {
 
 // As many as a replica needs to accept an entry from nodes without the index role.
-constexpr size_t kWitnessCount = 2;
-constexpr size_t kMaxAskedWitnessCount = 8;
+constexpr size_t kMinWitnessCount = 2;
+constexpr size_t kMaxAskedWitnessCount = kMaxObserverCount + kMinWitnessCount;
+// A page can have 10,000 signatures to verify.
+constexpr Duration kOwnAppendTimeout = 30 * kSecond;
 // After this time without an answer, a further witness is asked too.
 constexpr Duration kHedgeDelay = 50 * kMillisecond;
 // How long a writer waits for further copies once one node has the entries.
@@ -115,7 +117,7 @@ Task<StatusOr<pb::DeletionLogBatch>> answer_append(NodeContext& context, Deletio
 }  // namespace
 
 Task<> serve_deletion_log(NodeContext& context, const TlsFiles* credentials) {
-  DeletionLog log(context.loop, context.disk);
+  DeletionLog log(context.loop, context.disk, context.max_deletion_log_size);
   while (true) {
     const Status status = co_await log.load_entries();
     if (status.ok()) break;
@@ -154,8 +156,10 @@ Task<Status> log_entries(NodeContext& context, std::vector<pb::DeletionLogEntry>
   }
   Timestamp deadline = context.loop.get_monotonic_time() + (status.ok() ? kWitnessTimeout : kIndexRpcTimeout);
   size_t asked_count = 0;
-  size_t required_count = kWitnessCount;  // Of requests to witnesses.
-  for (size_t stored_count = 0; stored_count < kWitnessCount;) {
+  const size_t witness_count =
+      std::max(kMinWitnessCount, list_log_observers(*context.membership.get_view()).get_write_quorum());
+  size_t required_count = witness_count;  // Of requests to witnesses.
+  for (size_t stored_count = 0; stored_count < witness_count;) {
     while (asked_count < std::min(required_count, witnesses.size()))
       send_request(witnesses[asked_count++], /*is_witness=*/true);
     if (requests.get_pending_count() == 0 || context.loop.get_monotonic_time() >= deadline) break;
@@ -167,6 +171,15 @@ Task<Status> log_entries(NodeContext& context, std::vector<pb::DeletionLogEntry>
   if (status.ok()) co_return status;
   co_return absl::UnavailableError("the index has the write, but no deletion log has: " +
                                    get_message(status));
+}
+
+Task<Status> append_to_own_log(NodeContext& context, std::vector<pb::DeletionLogEntry> entries,
+                               std::string supplier) {
+  if (entries.empty()) co_return absl::OkStatus();
+  pb::DeletionLogBatch batch = make_log_batch(std::move(entries));
+  batch.set_supplier(std::move(supplier));
+  co_return (co_await context.peers.call_rpc(context.name, kAppendDeletionLog, batch, kOwnAppendTimeout))
+      .status();
 }
 
 Task<StatusOr<pb::DeletionLogPage>> read_deletion_log(NodeContext& context, std::string node,

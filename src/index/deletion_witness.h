@@ -5,7 +5,7 @@
 #include "index/shard_layout.h"
 #include "proto/deletion_log.pb.h"
 
-// Replicates the deletion log. A writer stores an entry on a few nodes, and the other observers and index
+// Replicates the deletion log. A writer stores an entry on most observers, and the other observers and index
 // nodes poll the index nodes.
 namespace callcap {
 
@@ -19,9 +19,14 @@ inline constexpr RpcMethod<pb::DeletionLogBatch, pb::DeletionLogBatch> kAppendDe
 // entries nor accepts a signature. Never returns.
 Task<> serve_deletion_log(NodeContext& context, const TlsFiles* credentials);
 
-// Stores `entries` on the index nodes `replicas` and on two others. Fails only if no node has stored them.
+// Stores `entries` on the index nodes `replicas` and on a write quorum of the LogObservers, as far as those answer
+// within a second. Fails only if no node has stored them.
 Task<Status> log_entries(NodeContext& context, std::vector<pb::DeletionLogEntry> entries,
                          ShardLayout::NodeShards replicas);
+
+// `supplier` is as in DeletionLogBatch.
+Task<Status> append_to_own_log(NodeContext& context, std::vector<pb::DeletionLogEntry> entries,
+                               std::string supplier);
 
 // A failure does not make `node` suspected, because it may only be starting.
 Task<StatusOr<pb::DeletionLogPage>> read_deletion_log(NodeContext& context, std::string node,

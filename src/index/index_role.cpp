@@ -1,6 +1,7 @@
 #include "index/index_role.h"
 
 #include "index/backup_restorer.h"
+#include "index/deletion_backfill.h"
 #include "index/sealer.h"
 #include "index/withheld_eraser.h"
 
@@ -12,10 +13,11 @@ class IndexRole : public Role {
   IndexRole(NodeContext& context, KeyValueStore& store, Timestamp* resident_mark)
       : context_(context),
         loop_(context.loop),
+        store_(store),
         replica_(context, store, resident_mark),
         replication_(context, replica_),
         sealer_(context, replica_, replication_),
-        restorer_(context) {}
+        restorer_(context, replication_.get_deletion_replay()) {}
 
   void start_serving() override { loop_.spawn_task(start_tasks()); }
 
@@ -32,11 +34,13 @@ class IndexRole : public Role {
     loop_.spawn_task(replication_.follow_peers());
     loop_.spawn_task(sealer_.seal_continuously());
     loop_.spawn_task(erase_withheld_packets_continuously(context_, replica_));
+    loop_.spawn_task(backfill_deletion_log(context_, replica_, store_));
     loop_.spawn_task(restorer_.restore_continuously());
   }
 
   NodeContext& context_;
   EventLoop& loop_;
+  KeyValueStore& store_;
   Replica replica_;
   Replication replication_;
   Sealer sealer_;

@@ -297,6 +297,15 @@ bool Replication::needs_rollback_check(size_t shard) const {
          may_hide_rollback(shard, disks);
 }
 
+// Replicas that have rebooted together cannot tell their latest disks from earlier ones.
+Status Replication::check_deletion_log(size_t shard) const {
+  if (replica_.matches_resident_mark() || !needs_rollback_check(shard)) return absl::OkStatus();
+  Timestamp write_mark = 0;
+  for (const ReplicaDisk& disk : list_disks(shard))
+    write_mark = std::max({write_mark, disk.write_mark, disk.progress.replayed_write_mark()});
+  return deletion_replay_.check_entries_since(write_mark);
+}
+
 Task<> Replication::check_rollbacks() {
   const ShardMask shards = unchecked_shards_;
   if (shards == 0) co_return;
@@ -429,6 +438,7 @@ void Replication::update_shard_states() {
   const std::shared_ptr<const ShardLayout> layout = replica_.get_layout();
   const std::map<size_t, Timestamp> detection_times = std::exchange(loss_detection_times_, {});
   unchecked_shards_ = 0;
+  deletion_log_status_ = absl::OkStatus();
   checked_shards_ &= replica_.get_assigned_shards() & ~replica_.get_current_shards();
   compared_shards_ &= replica_.is_salvaging() ? 0 : replica_.get_assigned_shards();
   if (layout->map.epoch() == 0 || replica_.is_salvaging()) return;
@@ -439,6 +449,10 @@ void Replication::update_shard_states() {
     if (pending == 0 || !has_caught_up(shard, layout->map.shards(shard))) continue;
     compared_shards_ |= pending;
     if (needs_deletion_replay(shard)) continue;
+    if (Status status = check_deletion_log(shard); !status.ok()) {
+      deletion_log_status_ = std::move(status);
+      continue;
+    }
     if (needs_rollback_check(shard)) {
       unchecked_shards_ |= pending;
     } else if (find_losses(shard).empty()) {
@@ -511,6 +525,7 @@ std::string Replication::describe_catch_up(int shard_count) const {
         (replica_.get_layout()->get_shards(name) & pending & ~peer.repair.get_synchronized_shards()))
       message += fmt::format("; {} may have writes that it lacks, and does not answer", name);
   }
+  if (!deletion_log_status_.ok()) return message + "; " + get_message(deletion_log_status_);
   if (verification_ && replica_.has_unverified_shards() && !verification_->is_refuted()) {
     const std::set<std::string> witnesses = verification_->list_missing_witnesses();
     if (!witnesses.empty() && !verification_->has_witness_quorum())

@@ -24,6 +24,7 @@ class Replication {
 
   // The shards for which this node is the first replica that is reachable and has caught up.
   ShardMask get_primary_shards();
+  const DeletionReplay& get_deletion_replay() const { return deletion_replay_; }
   void report_status(pb::NodeStatus& status) const;
 
  private:
@@ -48,10 +49,11 @@ class Replication {
   Task<> verify_disk();
   Task<> replay_deletion_log();
   bool has_caught_up(size_t shard, const pb::ShardReplicas& replicas) const;
-  // These four require has_caught_up.
+  // These five require has_caught_up.
   std::vector<ReplicaDisk> list_disks(size_t shard) const;
   bool needs_deletion_replay(size_t shard) const;
   bool needs_rollback_check(size_t shard) const;
+  Status check_deletion_log(size_t shard) const;
   // Returns the loss rows that a shard needs before it counts.
   std::vector<pb::Row> find_losses(size_t shard) const;
   bool is_loss_confirmed(size_t shard, Timestamp detection_time) const;
@@ -82,6 +84,7 @@ class Replication {
   ShardMask checked_shards_ = 0;
   // They have copied from their peers, so the deletion log adds only what no replica has.
   ShardMask compared_shards_ = 0;
+  Status deletion_log_status_;  // A failure of check_deletion_log for one of them.
   Timestamp recorded_index_restart_time_ = 0;
   ShardMask moved_shards_ = 0;  // Not yet current, but copied from both other replicas during a move.
   // The latest inputs for which plan_shard_map returned nothing.

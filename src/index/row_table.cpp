@@ -274,6 +274,18 @@ StatusOr<RangeSet> RowTable::list_kept_days() const {
   return days;
 }
 
+StatusOr<std::vector<std::string>> RowTable::list_kept_and_deleted_keys(KeyValueStore& store) {
+  std::vector<std::string> keys;
+  for (const Marker marker : {Marker::kKept, Marker::kHasDeletion}) {
+    const std::string prefix = make_marker_key(marker, "");
+    RETURN_IF_ERROR(store.scan_range(make_prefix_range(prefix), [&](std::string_view key, std::string_view) {
+      keys.emplace_back(key.substr(prefix.size()));
+      return true;
+    }));
+  }
+  return keys;
+}
+
 Status RowTable::remove_shard(size_t shard) {
   const KeyRange legs = get_leg_range(shard);
   std::vector<Mutation> mutations = {{Mutation::Kind::kDeleteRange, legs.start, legs.end}};

@@ -43,6 +43,8 @@ class RowTable {
   // Records that all taken ranges are purged. Until then, open_table lists them again.
   Status confirm_purges();
 
+  // Returns the keys of the leg rows in `store` that have a keep record or a tombstone.
+  static StatusOr<std::vector<std::string>> list_kept_and_deleted_keys(KeyValueStore& store);
   // Returned values are not canonical.
   StatusOr<pb::Row> read_row(const std::string& key) const;
   StatusOr<std::vector<pb::Row>> read_rows(const KeyRange& range, size_t limit) const;

@@ -8,6 +8,8 @@ namespace callcap {
 namespace {
 
 constexpr size_t kMinWriteQuorum = 2;
+// The NodeInfo.storage_format_version of the first release with a deletion log.
+constexpr uint32_t kMinLogStorageVersion = 3;
 
 using Domain = std::pair<std::string_view, std::string_view>;
 
@@ -89,6 +91,15 @@ std::vector<std::string> list_observers_and_index_nodes(const ClusterView& view)
   nodes.resize(std::min(nodes.size(), kMaxObserverCount));
   nodes.insert(nodes.end(), index_nodes.begin(), index_nodes.end());
   return list_names(nodes);
+}
+
+LogObservers list_log_observers(const ClusterView& view) {
+  std::vector<std::string> names = list_observers_and_index_nodes(view);
+  std::erase_if(names, [&](const std::string& name) {
+    const pb::NodeInfo& node = *view.find_node(name);
+    return node.is_index() || node.storage_format_version() < kMinLogStorageVersion;
+  });
+  return {std::move(names)};
 }
 
 }  // namespace callcap

@@ -27,4 +27,15 @@ inline constexpr size_t kMaxObserverCount = 16;
 // whether the index was rolled back.
 std::vector<std::string> list_observers_and_index_nodes(const ClusterView& view);
 
+// The observers whose release has a deletion log.
+struct LogObservers {
+  std::vector<std::string> names;
+
+  // Any read quorum includes one of any write quorum.
+  size_t get_write_quorum() const { return names.size() / 2 + 1; }
+  size_t get_read_quorum() const { return (names.size() + 1) / 2; }
+};
+
+LogObservers list_log_observers(const ClusterView& view);
+
 }  // namespace callcap

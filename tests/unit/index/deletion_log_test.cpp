@@ -1,7 +1,5 @@
 #include "index/deletion_log.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "cluster/credentials.h"
 #include "index/deletion_witness.h"
 #include "index/rpc_methods.h"
@@ -298,27 +296,103 @@ TEST_F(DeletionLogTest, ReaderGetsNoFileOfTheDaysThatItHas) {
 TEST_F(DeletionLogTest, EntriesThatAFullDiskRefusedAreSavedLater) {
   start_cluster();
   SimulatedNode& node = get_node("client");
-  DeletionLog log(node.get_context().loop, node.get_disk());
+  DeletionLog log(node.get_context().loop, node.get_disk(), node.get_context().max_deletion_log_size);
   ASSERT_TRUE(run_task(log.load_entries()).ok());
   for (uint64_t index = 1; index <= 6; ++index) {
     node.get_disk().set_capacity(index % 2 == 0 ? uint64_t{1} << 30 : 0);
     EXPECT_EQ(run_task(log.append_entries({make_tombstone_entry({index, 2}, index)})).ok(), index % 2 == 0);
     EXPECT_EQ(run_task(log.read_page({})).value().entries_size(), index);
   }
-  DeletionLog reloaded_log(node.get_context().loop, node.get_disk());
+  DeletionLog reloaded_log(node.get_context().loop, node.get_disk(), node.get_context().max_deletion_log_size);
   ASSERT_TRUE(run_task(reloaded_log.load_entries()).ok());
   EXPECT_EQ(reloaded_log.get_digest(), log.get_digest());
 }
 
-TEST_F(DeletionLogTest, KnownIssueDeletedCallIsServedWhileAllObserversAreDown) {
+TEST_F(DeletionLogTest, ReplicasOnOldDisksAreUnavailableWhileTheObserversWithTheLogAreDown) {
   store_calls();
   const Disks disks = take_snapshots({"index1", "index2", "index3", "client"});
   delete_keep_and_revoke();
   for (const char* name : {"proxy", "relay"}) get_node(name).lose_power();
+  // The second start must not take the first one for a verification.
+  for (const std::string& name : replicas) resident_marks[name] = 0;
   restart_with_disks(disks);
+  for (int round = 0; round < 2; ++round) {
+    cluster->run_for(20 * kSecond);
+    EXPECT_TRUE(absl::IsUnavailable(find_calls("call0").status()));
+    EXPECT_TRUE(absl::IsUnavailable(run_task(get_client().get_entry("token/hash")).status()));
+    EXPECT_THAT(get_status("index1").DebugString(), HasSubstr("in the log of one of"));
+    restart_with_disks(take_snapshots(replicas));
+  }
+  for (const char* name : {"proxy", "relay"}) get_node(name).start_process();
   cluster->run_for(20 * kSecond);
-  const size_t call_count = find_calls("call0").value_or(std::vector<pb::Manifest>()).size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call_count, 0u), "call_count");
+  expect_all_decisions();
+}
+
+TEST_F(DeletionLogTest, DecommissioningTheObserversEndsTheWait) {
+  store_calls();
+  for (const char* name : {"proxy", "relay"}) get_node(name).lose_power();
+  restart_with_disks(take_snapshots(replicas));
+  ASSERT_TRUE(run_task(cluster->get_membership().decommission_node("proxy", false)).ok());
+  for (const std::string& name : replicas) wait_until_ready(name);
+  EXPECT_EQ(find_call("call0").packet_count(), kCallPacketCount);
+}
+
+TEST_F(DeletionLogTest, AnyHalfOfTheObserversHasADeletionAtOnce) {
+  store_calls();
+  std::vector<std::string> observers = {"client", "proxy", "relay"};
+  for (int index = 0; index < 7; ++index) {
+    pb::NodeInfo info;
+    info.set_name(observers.emplace_back("store" + std::to_string(index)));
+    cluster->add_node(info, [](NodeContext& context) {
+      context.loop.spawn_task(serve_write_marks(context));
+      return std::make_shared<int>();
+    });
+  }
+  cluster->run_for(10 * kSecond);
+  ASSERT_TRUE(run_task(get_client().put_entry(make_token(1))).ok());
+  EXPECT_GT(std::ranges::count_if(
+                observers,
+                [&](const std::string& name) { return !call_replica(name, kReadDeletionLog, {}).entries().empty(); }),
+            5);
+}
+
+TEST_F(DeletionLogTest, DisksFromBeforeTheOldestEntryOfAFullLogAreRefused) {
+  constexpr uint64_t kMaxSize = 16 << 10;
+  const auto restart_with_small_logs = [&](const Disks& disks) {
+    restart_with_disks(disks);
+    for (const auto& [name, disk] : disks) get_node(name).get_context().max_deletion_log_size = kMaxSize;
+    cluster->run_for(kMinute);
+  };
+  store_calls();
+  restart_with_small_logs(take_snapshots({"index1", "index2", "index3", "client", "proxy", "relay"}));
+  const Disks old_disks = take_snapshots(replicas);
+  delete_keep_and_revoke();
+  for (int index = 0; index < 400; ++index) {
+    CatalogEntry token = make_token(1);
+    token.key += std::to_string(index);
+    ASSERT_TRUE(run_task(get_client().put_entry(token)).ok());
+    cluster->run_for(100 * kMillisecond);
+  }
+  const Disks latest_disks = take_snapshots(replicas);
+  restart_with_small_logs(old_disks);
+  EXPECT_TRUE(absl::IsUnavailable(find_calls("call0").status()));
+  EXPECT_THAT(get_status("index1").DebugString(), HasSubstr("the deletion log lacks the requests before"));
+  restart_with_small_logs(latest_disks);
+  expect_all_decisions();
+}
+
+TEST_F(DeletionLogTest, DecisionsOfAReleaseWithoutALogEnterIt) {
+  store_calls();
+  const Disks old_disks = take_snapshots(replicas);
+  delete_keep_and_revoke();
+  Disks disks = take_snapshots({"index1", "index2", "index3", "client", "proxy", "relay"});
+  for (auto& [name, disk] : disks)
+    std::erase_if(disk, [](const auto& file) { return file.first.find("deletions") != std::string::npos; });
+  restart_with_disks(disks);
+  cluster->run_for(7 * kMinute);
+  restart_with_disks(old_disks);
+  cluster->run_for(20 * kSecond);
+  expect_all_decisions();
 }
 
 // The parameter is the only node that keeps its log.
@@ -384,7 +458,7 @@ TEST_F(DeletionLogTest, BatchOfWholeRowsWithoutATimeIsLoaded) {
   Journal journal(context.disk, /*records_end=*/false, "deletions");
   ASSERT_TRUE(journal.open_journal().ok());
   ASSERT_TRUE(journal.append_batches({batch.SerializeAsString()}, kSecond).ok());
-  DeletionLog log(context.loop, context.disk);
+  DeletionLog log(context.loop, context.disk, context.max_deletion_log_size);
   ASSERT_TRUE(run_task(log.load_entries()).ok());
   EXPECT_EQ(run_task(log.read_page({})).value().entries_size(), 2);
 }

@@ -489,6 +489,22 @@ TEST_F(RecoveryTest, RestoreBringsBackNoDeletedCall) {
   EXPECT_THAT(get_alerts("index1"), IsEmpty());
 }
 
+TEST_F(RecoveryTest, RestoreWaitsForTheObserversWithTheDeletionLog) {
+  store_calls(3);
+  const Bytes backup = take_backup("index1");
+  ASSERT_TRUE(run_task(get_client().delete_call(find_call("call9"))).ok());
+  for (const char* node : {"proxy", "relay"}) get_node(node).lose_power();
+  restart_with_disk("client", {});
+  for (const char* node : {"index1", "index2", "index3"}) erase_disk(node);
+  restore_backup("index1", backup);
+  EXPECT_TRUE(absl::IsUnavailable(find_calls("call9").status()));
+  EXPECT_THAT(get_alerts("index1"), HasSubstr("the restore of index/restore/backup waits"));
+  for (const char* node : {"proxy", "relay"}) get_node(node).start_process();
+  cluster->run_for(kMinute);
+  EXPECT_THAT(find_calls("call9").value(), IsEmpty());
+  expect_complete_calls("call", 9);
+}
+
 TEST_F(RecoveryTest, BackupDirectlyAfterADeletionHasNoRecordOfTheCall) {
   start_cluster(1, {.is_standalone = true});
   // The records are in the journal at the first age, and only in the tables at the second.
