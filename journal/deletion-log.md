@@ -52,3 +52,36 @@ whenever it first reaches a peer. Asking once the shard had been compared was tr
 **Erasure of late records** waits for every sniffer, because any may hold the INVITE of a later call with the same identifiers. Skipping the nodes that carry only media made
 `ChildOfALaterCallWithTheDeletedLegIdIsNotErased` fail: such a node can get its first INVITE while it is cut off. A timeout of 15 minutes only made that loss rarer, and was removed again. Every
 sniffer is awaited until it returns or is decommissioned, because hidden records can wait and erased ones cannot return.
+
+## Failing closed
+
+**Problem.** Replicas that all returned on earlier disks served a deleted call while the observers with the log were down. The test had one observer up, on an earlier disk too.
+
+| A replica counts after | Result |
+|---|---|
+| An answer of any observer | Rejected. That observer can lack the entry, because a request reached only two |
+| An answer of an observer that has run since before the disks' last write | Rejected. One that was cut off at the time of the snapshot has the same marks as after a plain reboot |
+| Answers of all observers but one | Rejected. With 2% of the machines down, 4% of the starts after a power loss would wait for a repair (calculated for 16 observers) |
+| Answers of half the observers, with each request sent to a majority | Chosen |
+
+The wait applies only where two replicas of a shard are not yet verified and this one has rebooted, and to a restore. A process that finds its resident mark has every write that it
+acknowledged, so an upgrade or a restart needs no observer. Observers of release 0.4.0 have no log, and do not count.
+
+A request still succeeds if a majority does not answer within 1 s, because a deletion must work during an outage. The others then copy it when they return. If all nodes that have it are rolled
+back or down before that, no node can know of it.
+
+**Cost.** Up to 9 appends for a request in place of 2, and the round trip to a second site. `DeletionAndRestartNeedNoOtherNode` rebooted three replicas beside one of three observers, which is
+the rejected second row. It now restarts them without a reboot.
+
+**A full log** knows the time of its oldest entry, so disks and backups from before it are refused. **Requests from before the log** are copied into it from each replica's tables, once per disk.
+
+## Erasure beside a silent sniffer
+
+A range tombstone also erases what a silent node has yet to publish, so it must wait for all of them. Tombstones per node were designed first. They would still erase that node's late claims for a
+later call, whenever an `ambiguous` gap of the deleted one had extended the range. So a tombstone now lists the hashes of single records, and a wrong decision can affect no other.
+
+A record qualifies if its node has missed no signaling since the deletion, and each binding that the row has a receipt for is from a node that has published its expectation. A leg qualifies if
+that node originated it, or if it replaces a dialog of that node. Receipts, expectations of bindings and gaps for withheld packets have no personal data beyond addresses, and wait for the range tombstone.
+
+One case stays, because two executions give equal records. A node receives an INVITE whose header names the deleted Call-ID. In one, it is a further leg of the deleted call. In the other, a silent
+node has a later call with that Call-ID and From tag, which an outside server has returned. The leg is hidden, and erased once that node has published or is decommissioned.

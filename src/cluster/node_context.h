@@ -12,6 +12,9 @@ namespace callcap {
 
 class ObjectStore;
 
+// See index/deletion_log.h.
+inline constexpr uint64_t kMaxDeletionLogSize = uint64_t{1} << 30;
+
 // What a role needs from its node, real or simulated. It outlives the roles.
 struct NodeContext {
   std::string name;
@@ -33,7 +36,7 @@ struct NodeContext {
   std::atomic<Duration> rtp_header_retention = 0;
   ObjectStore* object_store = nullptr;  // Null without --object-store.
   Duration object_store_after = 0;
-  uint64_t max_deletion_log_size = uint64_t{1} << 30;  // See index/deletion_log.h.
+  uint64_t max_deletion_log_size = kMaxDeletionLogSize;
   // What this node has received from each index node, as in pb::WriteMarks. See index/write_marks.h.
   struct WriteMarks {
     Timestamp mark = 0;

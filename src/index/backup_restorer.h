@@ -10,7 +10,8 @@ namespace callcap {
 // file. Used on the event loop only.
 class BackupRestorer {
  public:
-  BackupRestorer(NodeContext& context, const DeletionReplay& deletion_replay) : context_(context), deletion_replay_(deletion_replay), quorum_(context, kIndexRpcTimeout) {}
+  BackupRestorer(NodeContext& context, const DeletionReplay& deletion_replay)
+      : context_(context), deletion_replay_(deletion_replay), quorum_(context, kIndexRpcTimeout) {}
 
   // Never returns.
   Task<> restore_continuously();

@@ -6,6 +6,7 @@
 
 #include "cluster/registration.h"
 #include "fragment/fragment.h"
+#include "index/hidden_record_eraser.h"
 #include "index/row_losses.h"
 #include "index/search_terms.h"
 #include "manifest/deletions.h"
@@ -437,46 +438,9 @@ std::optional<EvaluatedCall> evaluate_row(const RowSet& legs, const std::string&
   return result;
 }
 
-// Returns a result for each row that has hidden records, with the tombstones that erase them.
-std::vector<EvaluatedCall> erase_hidden_records(std::span<const pb::Record* const> records,
-                                                Timestamp complete_until) {
-  const Deletions deletions(records);
-  std::map<LegId, RangeSet> ranges_by_leg;
-  std::map<LegId, std::vector<const pb::Record*>> erased_records;
-  std::set<LegId> awaiting_legs;
-  for (const pb::Record* record : records) {
-    const std::optional<TimeRange> range = deletions.find_erasure_range(*record);
-    if (!range) continue;
-    RangeSet& ranges = ranges_by_leg[from_proto(record->leg())];
-    if (range->end <= complete_until) {
-      ranges.add_range(*range);
-      erased_records[from_proto(record->leg())].push_back(record);
-    } else {
-      awaiting_legs.insert(from_proto(record->leg()));
-    }
-  }
-  std::vector<EvaluatedCall> results;
-  for (const auto& [leg, ranges] : ranges_by_leg) {
-    EvaluatedCall& result =
-        results.emplace_back(EvaluatedCall{.legs = {{leg, {0, kMaxTimestamp}}},
-                                           .shards = get_leg_shard(leg),
-                                           .is_deleted = true,
-                                           .awaits_erasure = awaiting_legs.contains(leg)});
-    for (const TimeRange& range : ranges.get_ranges()) {
-      pb::Record tombstone = make_record(leg, "", range.start);
-      tombstone.mutable_deletion()->set_end(range.end);
-      for (pb::WithheldRange& entry : list_referenced_ranges(std::exchange(erased_records[leg], {})))
-        *tombstone.mutable_deletion()->add_withheld_ranges() = std::move(entry);
-      result.required_writes.push_back(make_record_row(std::move(tombstone)));
-    }
-  }
-  return results;
-}
-
-void finish_deletion(const Call& call, Timestamp complete_until, EvaluatedCall& result) {
+void finish_deletion(const Call& call, const HiddenRecordEraser& eraser, EvaluatedCall& result) {
   result.is_deleted = true;
-  result.awaits_erasure = call.get_start() >= call.deletion_end &&
-                          std::max(call.get_start(), call.deletion_link_time) >= complete_until;
+  result.awaits_erasure = !eraser.may_erase_call(call);
   if (result.awaits_erasure) return;
   for (pb::Record& record : make_tombstones(result.legs, result.record_range.start,
                                             std::max(call.deletion_end, result.deletion_end),
@@ -529,7 +493,8 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
   RowValueCache cache;
   retention_horizon = std::max(retention_horizon, legs.retention_horizon);
   std::vector<const pb::Record*> records = parse_records(legs, arena);
-  std::vector<EvaluatedCall> erasures = erase_hidden_records(records, coverage.complete_until);
+  const HiddenRecordEraser eraser(records, coverage.erasure_horizon);
+  std::vector<EvaluatedCall> erasures = eraser.erase_records(records);
   const Timestamp removal_horizon = find_latest_horizon(records, retention_horizon) - kMinRemovalDelay;
   for (Call& call : assemble_calls(std::move(records), removal_horizon)) {
     EvaluatedCall result{.status = check_call_rows(legs, call),
@@ -547,12 +512,10 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
     if (is_kept) list_unkept_records(call, result);
     if (is_expired) expire_unkept_fragments(call, arena);
     expire_restored_fragments(call, arena);
-    for (const CallLeg& leg : call.legs)
-      result.legs.push_back({leg.id, leg.scope, leg.start, leg.parent, leg.is_start_missed(),
-                             leg.find_history(), list_referenced_ranges(leg.records)});
+    for (const CallLeg& leg : call.legs) result.legs.push_back(make_leg_scope(leg));
     result.search_leg_index = find_search_leg_index(call);
     if (result.status.ok() && call.deletion_end != 0) {
-      finish_deletion(call, coverage.complete_until, result);
+      finish_deletion(call, eraser, result);
     } else if (result.status.ok()) {
       require_coverage(call, result.nodes, coverage, evaluation);
       const bool lists_possible_gaps = scope == ManifestScope::kPossibleGaps && !call.find_refusal();

@@ -25,15 +25,21 @@ class CoverageTimelines {
   InheritedMedia inherited_media_;
 };
 
+// Which hidden records can no longer turn out to belong to a later call with a deleted LegId.
+struct ErasureHorizon {
+  Timestamp complete_until = 0;  // Every sniffer has published the calls that started before this time.
+  // For ScopedErasure. Empty unless a silent sniffer holds back `complete_until`.
+  std::shared_ptr<const ProgressByNode> progress = std::make_shared<ProgressByNode>();
+};
+
 // Coverage is published after the records that it covers are on a quorum. It therefore holds for rows that
 // are read after it, and only for those.
 struct CoverageSnapshot {
   Timestamp time = 0;          // When the read started.
   std::set<std::string> keys;  // The rows that were requested.
   ShardMask requested_shards = 0;
-  ShardMask shards = 0;  // Those whose quorum was read.
-  // Every sniffer has published the calls that started before this time. Only a sealer sets it.
-  Timestamp complete_until = 0;
+  ShardMask shards = 0;            // Those whose quorum was read.
+  ErasureHorizon erasure_horizon;  // Only a sealer sets it.
 
   CoverageTimelines timelines;
   RowSet rows;
@@ -69,7 +75,7 @@ struct EvaluatedCall {
   bool has_unreplicated_row = false;  // Only the first call of a row has that row's unreplicated records.
   // It has no `manifest`, and may be reported as absent once `required_writes` are on a quorum.
   bool is_deleted = false;
-  // It has hidden records from after CoverageSnapshot::complete_until. They may belong to a later call with a
+  // It has hidden records from after ErasureHorizon::complete_until. They may belong to a later call with a
   // deleted LegId, whose INVITE is not indexed yet.
   bool awaits_erasure = false;
   BlockLocations kept_blocks;  // Includes the duplicates that concurrent keeps wrote.

@@ -28,7 +28,8 @@ Task<Status> log_rows(NodeContext& context, Replica& replica, pb::RowSelection s
 Task<Status> log_stored_decisions(NodeContext& context, Replica& replica, KeyValueStore& store) {
   pb::ReadDeletionLogRequest request;
   request.set_is_digest_only(true);
-  CO_ASSIGN_OR_RETURN(const pb::DeletionLogPage page, co_await read_deletion_log(context, context.name, request));
+  CO_ASSIGN_OR_RETURN(const pb::DeletionLogPage page,
+                      co_await read_deletion_log(context, context.name, request));
   // Older entries would replace later ones.
   if (page.dropped_until() != 0) co_return absl::OkStatus();
   CO_ASSIGN_OR_RETURN(const std::vector<std::string> keys,
@@ -51,9 +52,12 @@ Task<Status> log_stored_decisions(NodeContext& context, Replica& replica, KeyVal
 }  // namespace
 
 Task<> backfill_deletion_log(NodeContext& context, Replica& replica, KeyValueStore& store) {
-  const auto run_job = [&](auto job) { return run_in_worker(context.loop, WorkerPool::kDisk, std::move(job)); };
-  if ((co_await run_job([&] { return read_checked_file(context.disk, kCompletionPath, kCompletionFormatVersion); }))
-          .ok())
+  const auto run_job = [&](auto job) {
+    return run_in_worker(context.loop, WorkerPool::kDisk, std::move(job));
+  };
+  if ((co_await run_job([&] {
+        return read_checked_file(context.disk, kCompletionPath, kCompletionFormatVersion);
+      })).ok())
     co_return;
   for (const Duration delay : {Duration{0}, kMaxBufferDuration}) {
     co_await sleep_for(context.loop, delay);

@@ -169,10 +169,9 @@ Status DeletionReplay::check_entries_since(Timestamp time) const {
 void DeletionReplay::report_status(pb::NodeStatus& status) const {
   add_metric(status, "index_deletion_log_bytes", "Size of the deletion log.", log_size_);
   if (dropped_until_ <= std::max<Timestamp>(0, context_.get_retention_horizon())) return;
-  raise_alert(
-      status, "table_full",
-      fmt::format("the deletion log is full, so an index backup or disk from before {} is refused",
-                  format_time(dropped_until_)));
+  raise_alert(status, "table_full",
+              fmt::format("the deletion log is full, so an index backup or disk from before {} is refused",
+                          format_time(dropped_until_)));
 }
 
 }  // namespace callcap

@@ -19,8 +19,8 @@ inline constexpr RpcMethod<pb::DeletionLogBatch, pb::DeletionLogBatch> kAppendDe
 // entries nor accepts a signature. Never returns.
 Task<> serve_deletion_log(NodeContext& context, const TlsFiles* credentials);
 
-// Stores `entries` on the index nodes `replicas` and on a write quorum of the LogObservers, as far as those answer
-// within a second. Fails only if no node has stored them.
+// Stores `entries` on the index nodes `replicas` and on a write quorum of the LogObservers, as far as those
+// answer within a second. Fails only if no node has stored them.
 Task<Status> log_entries(NodeContext& context, std::vector<pb::DeletionLogEntry> entries,
                          ShardLayout::NodeShards replicas);
 

@@ -44,27 +44,29 @@ Task<StatusOr<CoverageSnapshot>> ManifestReader::read_coverage(std::set<std::str
                              .outage_summaries = outage_summaries_};
 }
 
-Task<StatusOr<PublishedTimes>> ManifestReader::read_published_times(std::set<std::string> nodes) {
+Task<StatusOr<ProgressByNode>> ManifestReader::read_progress(std::set<std::string> nodes) {
   const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
   const Timestamp now = context_.clock.get_time();
-  PublishedTimes times;
+  ProgressByNode progress;
   std::set<std::string> keys;
   for (const std::string& name : nodes) {
     const pb::NodeInfo* node = view->find_node(name);
     const std::optional<TimeRange> range = node ? get_sniffer_range(*node) : TimeRange{0, kMaxTimestamp};
     // A former sniffer still publishes its log for a short time.
     if (!range || range->end < now - kSealTimeout) {
-      times[name] = kMaxTimestamp;
+      progress[name].published_until = kMaxTimestamp;
     } else {
       std::ranges::move(list_recent_coverage_keys(name, now), std::inserter(keys, keys.end()));
     }
   }
-  if (keys.empty()) co_return times;
+  if (keys.empty()) co_return progress;
   CO_ASSIGN_OR_RETURN(const CoverageSnapshot coverage, co_await read_coverage(std::move(keys), kAllShards));
   const CoverageTable& table = coverage.timelines.get_table(context_.clock.get_timeline());
-  for (const std::string& name : nodes)
-    times.try_emplace(name, CallCoverage(table, name, kMaxTimestamp, kAllShards).get_published_until());
-  co_return times;
+  for (const std::string& name : nodes) {
+    const CallCoverage node(table, name, kMaxTimestamp, kAllShards);
+    progress.try_emplace(name, NodeProgress{node.get_published_until(), node.get_signaling_ranges()});
+  }
+  co_return progress;
 }
 
 Task<RowSet> ManifestReader::read_linked_legs(std::vector<std::string> keys, std::optional<RowSet> key_rows) {
@@ -133,7 +135,7 @@ Task<StatusOr<std::vector<EvaluatedCall>>> ManifestReader::read_calls(std::vecto
     evaluation.coverage_shards |= coverage.requested_shards;
     CO_ASSIGN_OR_RETURN(new_coverage, co_await read_coverage(std::move(evaluation.coverage_keys),
                                                              evaluation.coverage_shards));
-    new_coverage->complete_until = known_coverage.complete_until;
+    new_coverage->erasure_horizon = known_coverage.erasure_horizon;
   }
   co_return absl::UnavailableError(
       fmt::format("the call's nodes or index replicas changed in each of {} reads", kMaxRoundCount));

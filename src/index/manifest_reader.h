@@ -14,7 +14,7 @@ class ManifestReader {
   // Fails if none of `shards` has a quorum.
   Task<StatusOr<CoverageSnapshot>> read_coverage(std::set<std::string> keys, ShardMask shards);
   // Has an entry for each of `nodes`.
-  Task<StatusOr<PublishedTimes>> read_published_times(std::set<std::string> nodes);
+  Task<StatusOr<ProgressByNode>> read_progress(std::set<std::string> nodes);
 
   // Returns the calls that have one of `legs`, and calls that share a reused LegId with those. Reads coverage
   // only if `known_coverage` is not sufficient. `leg_rows` are the rows of `legs`, if the caller has read

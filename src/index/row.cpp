@@ -39,16 +39,19 @@ std::string join_values(const std::vector<std::string_view>& values) {
 
 std::string merge_records(std::vector<std::string_view> values) {
   RangeSet deleted;
+  std::set<uint64_t> deleted_hashes;
   for (const std::string_view value : values) {
     if (read_record_header(value).fact != pb::Record::kDeletion) continue;
     const auto record = parse_message<pb::Record>(value);
     deleted.add_range({record.time(), record.deletion().end()});
+    deleted_hashes.insert(record.deletion().record_hashes().begin(), record.deletion().record_hashes().end());
   }
-  if (!deleted.is_empty()) {
+  if (!deleted.is_empty() || !deleted_hashes.empty()) {
     std::erase_if(values, [&](std::string_view value) {
       const auto record = parse_message<pb::Record>(value);
       const Timestamp time = get_scope_time(record);
-      return !record.has_deletion() && deleted.contains_range({time, time + 1});
+      return !record.has_deletion() &&
+             (deleted.contains_range({time, time + 1}) || deleted_hashes.contains(hash_text(value)));
     });
   }
   sort_values(values);

@@ -53,7 +53,7 @@ Task<> Sealer::seal_due_calls() {
   if (legs.empty()) co_return;
   StatusOr<CoverageSnapshot> coverage = co_await read_recent_coverage(selection);
   if (!coverage.ok()) co_return schedule_retries(legs);
-  coverage->complete_until = complete_until_;
+  coverage->erasure_horizon = erasure_horizon_;
 
   TaskGroup<Status> batches(context_.loop);
   // A batch is read again if any of its calls has a further node.
@@ -70,16 +70,19 @@ Task<> Sealer::seal_due_calls() {
 
 // Runs beside the sealing rounds, so that a shard without a quorum delays none of them.
 Task<> Sealer::update_complete_time() {
-  Timestamp time = context_.clock.get_time();
+  const Timestamp now = context_.clock.get_time();
   std::set<std::string> nodes;
   for (const auto view = context_.membership.get_view(); const pb::NodeInfo& node : view->get_nodes())
     nodes.insert(node.name());
-  const StatusOr<PublishedTimes> published_times = co_await reader_.read_published_times(std::move(nodes));
-  if (published_times.ok()) {
-    for (const auto& [node, published_until] : *published_times) time = std::min(time, published_until);
+  StatusOr<ProgressByNode> progress = co_await reader_.read_progress(std::move(nodes));
+  if (progress.ok()) {
+    Timestamp time = now;
+    for (const auto& [name, node] : *progress) time = std::min(time, node.published_until);
     // A node can get an INVITE this much later than the traffic that it caused, as a HEP copy or a
     // retransmission.
-    complete_until_ = time - kTailDuration;
+    erasure_horizon_ = {.complete_until = time - kTailDuration};
+    if (time < now - kSealTimeout)
+      erasure_horizon_.progress = std::make_shared<ProgressByNode>(*std::move(progress));
   }
   co_await sleep_for(context_.loop, kErasureRetryDelay / 2);
   is_updating_complete_time_ = false;

@@ -35,7 +35,7 @@ class Sealer {
   SealFilter filter_;
   CallKeeper keeper_;
 
-  Timestamp complete_until_ = 0;  // As in CoverageSnapshot. Updated only while records await erasure.
+  ErasureHorizon erasure_horizon_;  // Updated only while records await erasure.
   bool is_updating_complete_time_ = false;
   TimeRange outage_;  // From the first to the last of the latest series of failed attempts.
   uint64_t sealed_count_ = 0;

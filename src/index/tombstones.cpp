@@ -1,9 +1,22 @@
 #include "index/tombstones.h"
 
 #include "manifest/deletions.h"
+#include "manifest/withheld_packets.h"
 #include "records/conversions.h"
 
 namespace callcap {
+
+LegScope make_leg_scope(const CallLeg& leg) {
+  LegScope scope{leg.id,
+                 leg.scope,
+                 leg.start,
+                 leg.parent,
+                 leg.is_start_missed(),
+                 leg.find_history(),
+                 list_referenced_ranges(leg.records)};
+  for (const pb::Record* state : leg.states) scope.sip_nodes.push_back(state->node());
+  return scope;
+}
 
 std::vector<pb::Record> make_tombstones(std::span<const LegScope> legs, Timestamp call_start, Timestamp end,
                                         bool has_root) {
@@ -11,14 +24,14 @@ std::vector<pb::Record> make_tombstones(std::span<const LegScope> legs, Timestam
   std::map<LegId, size_t> indexes;
   for (const LegScope& leg : legs) {
     indexes.emplace(leg.id, records.size());
-    records.emplace_back(make_record(leg.id, "", std::max(leg.scope.start, call_start - kDeletionMargin)))
-        .mutable_deletion()
-        ->set_end(std::min(leg.scope.end, end));
-    records.back().mutable_deletion()->set_is_root(has_root && !leg.parent);
-    records.back().mutable_deletion()->set_is_start_missed(leg.is_start_missed);
-    records.back().mutable_deletion()->mutable_withheld_ranges()->Assign(leg.withheld_ranges.begin(),
-                                                                         leg.withheld_ranges.end());
-    write_dialog_history(leg.history, *records.back().mutable_deletion());
+    const Timestamp start = std::max(leg.scope.start, call_start - kDeletionMargin);
+    pb::DeletionRecord& deletion = *records.emplace_back(make_record(leg.id, "", start)).mutable_deletion();
+    deletion.set_end(std::min(leg.scope.end, end));
+    deletion.set_is_root(has_root && !leg.parent);
+    deletion.set_is_start_missed(leg.is_start_missed);
+    deletion.mutable_withheld_ranges()->Assign(leg.withheld_ranges.begin(), leg.withheld_ranges.end());
+    deletion.mutable_sip_nodes()->Assign(leg.sip_nodes.begin(), leg.sip_nodes.end());
+    write_dialog_history(leg.history, deletion);
   }
   const auto add_linked_leg = [&](size_t index, size_t linked_index) {
     pb::DeletionRecord::LinkedLeg& entry = *records[index].mutable_deletion()->add_linked_legs();

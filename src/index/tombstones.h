@@ -13,7 +13,10 @@ struct LegScope {
   bool is_start_missed = false;
   DialogHistory history;
   std::vector<pb::WithheldRange> withheld_ranges;
+  std::vector<std::string> sip_nodes;
 };
+
+LegScope make_leg_scope(const CallLeg& leg);
 
 // Returns the records that erase the call of `legs` up to `end`. Each names its leg's parent and children, so
 // that a reader of any one of them can finish the deletion. `has_root` is false if `legs` may be only a

@@ -50,7 +50,7 @@ class RowReader {
 }  // namespace
 
 Task<WithheldErasureResult> erase_withheld_packets(NodeContext& context, QuorumClient& quorum,
-                                                   std::set<LegId> rows, PublishedTimes published_times) {
+                                                   std::set<LegId> rows, ProgressByNode progress) {
   RowReader reader(quorum);
   co_await reader.read_rows(rows);
   std::set<std::pair<LegId, LegId>> row_streams;
@@ -69,7 +69,7 @@ Task<WithheldErasureResult> erase_withheld_packets(NodeContext& context, QuorumC
   // An owner whose shard fails counts as not deleted.
   co_await reader.read_rows(std::move(owners));
 
-  std::map<LegId, WithheldErasure> erasures = plan_withheld_erasures(reader.get_records(), published_times);
+  std::map<LegId, WithheldErasure> erasures = plan_withheld_erasures(reader.get_records(), progress);
   WithheldErasureResult result;
   std::vector<pb::Record> tombstones;
   for (const auto& [stream, erasure] : erasures) {
@@ -106,8 +106,8 @@ Task<> erase_withheld_packets_continuously(NodeContext& context, Replica& replic
       const Timestamp read_time = context.clock.get_time();
       WithheldErasureResult result = co_await erase_withheld_packets(context, quorum, rows, {});
       if (!result.overdue_nodes.empty()) {
-        const StatusOr<PublishedTimes> times = co_await reader.read_published_times(result.overdue_nodes);
-        if (times.ok()) result = co_await erase_withheld_packets(context, quorum, rows, *times);
+        const StatusOr<ProgressByNode> progress = co_await reader.read_progress(result.overdue_nodes);
+        if (progress.ok()) result = co_await erase_withheld_packets(context, quorum, rows, *progress);
       }
       for (const LegId& row : rows) checks.finish_check(row, read_time, result.pending_rows.contains(row));
     }

@@ -39,9 +39,13 @@ struct CoverageHistory {
 // The coverage of all sniffer nodes, by name.
 using CoverageTable = std::map<std::string, CoverageHistory, std::less<>>;
 
-// By node, the time before which it has published everything. It is kMaxTimestamp for a node that is no
-// longer a sniffer, or never was one.
-using PublishedTimes = std::map<std::string, Timestamp>;
+struct NodeProgress {
+  // The node has published everything before this time. kMaxTimestamp if it is not, or no longer, a sniffer.
+  Timestamp published_until = 0;
+  RangeSet signaling_ranges;  // Of the last hours, those in which it has missed no signaling.
+};
+
+using ProgressByNode = std::map<std::string, NodeProgress>;
 
 // Returns the shortest list that is equivalent to `entries`. A node has captured a time if any of its
 // entries captured it. The result does not depend on order or duplicates.

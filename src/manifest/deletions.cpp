@@ -153,7 +153,7 @@ Timestamp find_deletion_end(const Call& call) {
 
 Deletions::Deletions(std::span<const pb::Record* const> records) {
   for (const pb::Record* record : records) {
-    if (!record->has_deletion()) continue;
+    if (record->deletion().end() == 0) continue;
     const pb::DeletionRecord& deletion = record->deletion();
     tombstones_.emplace(from_proto(record->leg()),
                         Tombstone{{record->time(), deletion.end() + kMaxHiddenDuration},

@@ -53,7 +53,7 @@ void add_owners(const pb::Record& record, const std::map<LegId, LegRow>& legs, S
   }
 }
 
-WithheldErasure plan_erasure(StreamRow stream, const PublishedTimes& published_times) {
+WithheldErasure plan_erasure(StreamRow stream, const ProgressByNode& progress) {
   RangeSet ranges = std::move(stream.deleted_ranges);
   ranges.remove_ranges(stream.stored_ranges.get_complement({0, kMaxTimestamp}));
   ranges.remove_ranges(stream.final_owned_ranges);
@@ -63,8 +63,9 @@ WithheldErasure plan_erasure(StreamRow stream, const PublishedTimes& published_t
 
   RangeSet pending_ranges = ranges;
   pending_ranges.remove_ranges(stream.final_ranges);
-  if (const auto time = published_times.find(stream.node); time != published_times.end())
-    pending_ranges.remove_range({0, get_slice_start(get_slice(time->second - kMaxClaimDelay))});
+  if (const auto node = progress.find(stream.node); node != progress.end())
+    pending_ranges.remove_range(
+        {0, get_slice_start(get_slice(node->second.published_until - kMaxClaimDelay))});
   ranges.remove_ranges(pending_ranges);
   return {std::move(ranges), std::move(pending_ranges), std::move(stream.node)};
 }
@@ -82,7 +83,7 @@ std::vector<LegId> list_erasable_streams(const pb::Record& record) {
 Timestamp get_claim_deadline(Timestamp time) { return get_slice_range(get_slice(time)).end + kMaxClaimDelay; }
 
 std::map<LegId, WithheldErasure> plan_withheld_erasures(std::span<const pb::Record* const> records,
-                                                        const PublishedTimes& published_times) {
+                                                        const ProgressByNode& progress) {
   std::map<LegId, LegRow> legs;
   std::map<LegId, StreamRow> streams;
   for (const pb::Record* record : records) {
@@ -104,7 +105,7 @@ std::map<LegId, WithheldErasure> plan_withheld_erasures(std::span<const pb::Reco
     add_owners(*record, legs, stream);
   }
   std::map<LegId, WithheldErasure> erasures;
-  for (auto& [id, stream] : streams) erasures[id] = plan_erasure(std::move(stream), published_times);
+  for (auto& [id, stream] : streams) erasures[id] = plan_erasure(std::move(stream), progress);
   return erasures;
 }
 

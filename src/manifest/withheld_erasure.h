@@ -22,8 +22,8 @@ std::vector<LegId> list_erasable_streams(const pb::Record& record);
 Timestamp get_claim_deadline(Timestamp time);
 
 // Returns a result for each stream with a record in `records`. Those must be whole rows, and include the rows
-// of the legs in each WithheldOwnersRecord. `published_times` must have been read before them.
+// of the legs in each WithheldOwnersRecord. `progress` must have been read before them.
 std::map<LegId, WithheldErasure> plan_withheld_erasures(std::span<const pb::Record* const> records,
-                                                        const PublishedTimes& published_times);
+                                                        const ProgressByNode& progress);
 
 }  // namespace callcap

@@ -129,6 +129,7 @@ Task<> SimulatedNode::start_roles() {
   const SimulationOptions& options = cluster_.get_options();
   if (options.synchronize_clocks)
     co_await process_->synchronized_clock.synchronize_time(options.is_standalone ? 1 : 3);
+  process_->context.max_deletion_log_size = options.max_deletion_log_size;
   roles_ = create_roles_(process_->context);
   process_->peers.start_serving();
 }

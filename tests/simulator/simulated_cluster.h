@@ -81,6 +81,7 @@ struct SimulationOptions {
   // once.
   bool synchronize_clocks = false;
   int min_bundling_node_count = kMinBundlingNodeCount;
+  uint64_t max_deletion_log_size = kMaxDeletionLogSize;
 };
 
 // Nodes on virtual time, network and disks. Equal seeds and calls give equal runs.

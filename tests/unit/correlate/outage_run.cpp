@@ -164,8 +164,7 @@ void OutageRun::check_deletion() {
   std::vector<pb::Record> tombstones;
   for (const callcap::Call& call : assemble_calls(known)) {
     std::vector<LegScope> legs;
-    for (const CallLeg& leg : call.legs)
-      legs.push_back({leg.id, leg.scope, leg.start, leg.parent, leg.is_start_missed(), leg.find_history()});
+    for (const CallLeg& leg : call.legs) legs.push_back(make_leg_scope(leg));
     std::ranges::move(make_tombstones(legs, call.find_record_range().start, find_deletion_end(call)),
                       std::back_inserter(tombstones));
   }

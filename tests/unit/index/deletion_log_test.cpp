@@ -33,8 +33,9 @@ class DeletionLogTest : public IndexFixture {
     return make_log_entries({row.key(), row.values()}, logged_at).at(0);
   }
 
-  void store_calls(int index_node_count = 3) {
-    start_cluster(index_node_count, {.is_standalone = index_node_count == 1});
+  void store_calls(int index_node_count = 3, uint64_t max_log_size = kMaxDeletionLogSize) {
+    start_cluster(index_node_count,
+                  {.is_standalone = index_node_count == 1, .max_deletion_log_size = max_log_size});
     ASSERT_TRUE(run_task(get_client().put_entry(make_token(0))).ok());
     publish_calls("call", 3);
     cluster->run_for(2 * kMinute);
@@ -117,7 +118,7 @@ TEST_F(DeletionLogTest, NodesThatOnlyPolledRestoreTheDecisionsWhenTheyStartLate)
   for (const char* name : {"proxy", "relay"}) get_node(name).lose_power();
   restart_with_disks(disks);
   cluster->run_for(20 * kSecond);
-  ASSERT_EQ(find_calls("call0").value().size(), 1u);
+  ASSERT_TRUE(absl::IsUnavailable(find_calls("call0").status()));
   for (const char* name : {"proxy", "relay"}) {
     get_node(name).start_process();
     cluster->run_for(20 * kSecond);
@@ -206,7 +207,8 @@ TEST_F(DeletionLogTest, SnifferGetsNoNumberOrCallId) {
   }
 }
 
-TEST_F(DeletionLogTest, DeletionAndRestartNeedNoOtherNode) {
+TEST_F(DeletionLogTest, DeletionAndRestartWithoutARebootNeedNoOtherNode) {
+  for (const std::string& name : replicas) resident_marks[name] = 0;
   store_calls();
   for (const char* name : {"proxy", "relay"}) cluster->set_node_isolated(name, true);
   delete_keep_and_revoke();
@@ -296,36 +298,16 @@ TEST_F(DeletionLogTest, ReaderGetsNoFileOfTheDaysThatItHas) {
 TEST_F(DeletionLogTest, EntriesThatAFullDiskRefusedAreSavedLater) {
   start_cluster();
   SimulatedNode& node = get_node("client");
-  DeletionLog log(node.get_context().loop, node.get_disk(), node.get_context().max_deletion_log_size);
+  DeletionLog log(node.get_context().loop, node.get_disk(), kMaxDeletionLogSize);
   ASSERT_TRUE(run_task(log.load_entries()).ok());
   for (uint64_t index = 1; index <= 6; ++index) {
     node.get_disk().set_capacity(index % 2 == 0 ? uint64_t{1} << 30 : 0);
     EXPECT_EQ(run_task(log.append_entries({make_tombstone_entry({index, 2}, index)})).ok(), index % 2 == 0);
     EXPECT_EQ(run_task(log.read_page({})).value().entries_size(), index);
   }
-  DeletionLog reloaded_log(node.get_context().loop, node.get_disk(), node.get_context().max_deletion_log_size);
+  DeletionLog reloaded_log(node.get_context().loop, node.get_disk(), kMaxDeletionLogSize);
   ASSERT_TRUE(run_task(reloaded_log.load_entries()).ok());
   EXPECT_EQ(reloaded_log.get_digest(), log.get_digest());
-}
-
-TEST_F(DeletionLogTest, ReplicasOnOldDisksAreUnavailableWhileTheObserversWithTheLogAreDown) {
-  store_calls();
-  const Disks disks = take_snapshots({"index1", "index2", "index3", "client"});
-  delete_keep_and_revoke();
-  for (const char* name : {"proxy", "relay"}) get_node(name).lose_power();
-  // The second start must not take the first one for a verification.
-  for (const std::string& name : replicas) resident_marks[name] = 0;
-  restart_with_disks(disks);
-  for (int round = 0; round < 2; ++round) {
-    cluster->run_for(20 * kSecond);
-    EXPECT_TRUE(absl::IsUnavailable(find_calls("call0").status()));
-    EXPECT_TRUE(absl::IsUnavailable(run_task(get_client().get_entry("token/hash")).status()));
-    EXPECT_THAT(get_status("index1").DebugString(), HasSubstr("in the log of one of"));
-    restart_with_disks(take_snapshots(replicas));
-  }
-  for (const char* name : {"proxy", "relay"}) get_node(name).start_process();
-  cluster->run_for(20 * kSecond);
-  expect_all_decisions();
 }
 
 TEST_F(DeletionLogTest, DecommissioningTheObserversEndsTheWait) {
@@ -350,21 +332,15 @@ TEST_F(DeletionLogTest, AnyHalfOfTheObserversHasADeletionAtOnce) {
   }
   cluster->run_for(10 * kSecond);
   ASSERT_TRUE(run_task(get_client().put_entry(make_token(1))).ok());
-  EXPECT_GT(std::ranges::count_if(
-                observers,
-                [&](const std::string& name) { return !call_replica(name, kReadDeletionLog, {}).entries().empty(); }),
+  EXPECT_GT(std::ranges::count_if(observers,
+                                  [&](const std::string& name) {
+                                    return !call_replica(name, kReadDeletionLog, {}).entries().empty();
+                                  }),
             5);
 }
 
 TEST_F(DeletionLogTest, DisksFromBeforeTheOldestEntryOfAFullLogAreRefused) {
-  constexpr uint64_t kMaxSize = 16 << 10;
-  const auto restart_with_small_logs = [&](const Disks& disks) {
-    restart_with_disks(disks);
-    for (const auto& [name, disk] : disks) get_node(name).get_context().max_deletion_log_size = kMaxSize;
-    cluster->run_for(kMinute);
-  };
-  store_calls();
-  restart_with_small_logs(take_snapshots({"index1", "index2", "index3", "client", "proxy", "relay"}));
+  store_calls(3, /*max_log_size=*/16 << 10);
   const Disks old_disks = take_snapshots(replicas);
   delete_keep_and_revoke();
   for (int index = 0; index < 400; ++index) {
@@ -374,10 +350,12 @@ TEST_F(DeletionLogTest, DisksFromBeforeTheOldestEntryOfAFullLogAreRefused) {
     cluster->run_for(100 * kMillisecond);
   }
   const Disks latest_disks = take_snapshots(replicas);
-  restart_with_small_logs(old_disks);
+  restart_with_disks(old_disks);
+  cluster->run_for(kMinute);
   EXPECT_TRUE(absl::IsUnavailable(find_calls("call0").status()));
   EXPECT_THAT(get_status("index1").DebugString(), HasSubstr("the deletion log lacks the requests before"));
-  restart_with_small_logs(latest_disks);
+  restart_with_disks(latest_disks);
+  cluster->run_for(kMinute);
   expect_all_decisions();
 }
 
@@ -448,6 +426,28 @@ TEST_P(SignedDeletionLogTest, EntryOfOneNodeNeedsAValidSignatureOfAnother) {
 
 INSTANTIATE_TEST_SUITE_P(Survivors, SignedDeletionLogTest, testing::Values("client", "proxy", "relay"));
 
+using ObserverQuorumTest = SignedDeletionLogTest;
+
+TEST_F(ObserverQuorumTest, ReplicasOnOldDisksAreUnavailableWhileTheObserversWithTheLogAreDown) {
+  store_calls();
+  const Disks disks = take_snapshots({"index1", "index2", "index3", "client"});
+  delete_keep_and_revoke();
+  for (const char* name : {"proxy", "relay"}) get_node(name).lose_power();
+  // The second start must not take the first one for a verification.
+  for (const std::string& name : replicas) resident_marks[name] = 0;
+  restart_with_disks(disks);
+  for (int round = 0; round < 2; ++round) {
+    cluster->run_for(20 * kSecond);
+    EXPECT_TRUE(absl::IsUnavailable(find_calls("call0").status()));
+    EXPECT_TRUE(absl::IsUnavailable(run_task(get_client().get_entry("token/hash")).status()));
+    EXPECT_THAT(get_status("index1").DebugString(), HasSubstr("in the log of one of"));
+    restart_with_disks(take_snapshots(replicas));
+  }
+  for (const char* name : {"proxy", "relay"}) get_node(name).start_process();
+  cluster->run_for(20 * kSecond);
+  expect_all_decisions();
+}
+
 TEST_F(DeletionLogTest, BatchOfWholeRowsWithoutATimeIsLoaded) {
   start_cluster();
   NodeContext& context = get_node("client").get_context();
@@ -458,7 +458,7 @@ TEST_F(DeletionLogTest, BatchOfWholeRowsWithoutATimeIsLoaded) {
   Journal journal(context.disk, /*records_end=*/false, "deletions");
   ASSERT_TRUE(journal.open_journal().ok());
   ASSERT_TRUE(journal.append_batches({batch.SerializeAsString()}, kSecond).ok());
-  DeletionLog log(context.loop, context.disk, context.max_deletion_log_size);
+  DeletionLog log(context.loop, context.disk, kMaxDeletionLogSize);
   ASSERT_TRUE(run_task(log.load_entries()).ok());
   EXPECT_EQ(run_task(log.read_page({})).value().entries_size(), 2);
 }

@@ -305,6 +305,56 @@ TEST_F(LateLegDeletionTest, ErasureWaitsForAnUnreachableSniffer) {
   EXPECT_FALSE(has_record("index1", leg));
 }
 
+TEST_F(LateLegDeletionTest, RecordsAndLegsOfTheCallsOwnNodesAreErasedWhileAnotherSnifferIsDown) {
+  get_node("relay").lose_power();
+  cluster->run_for(10 * kSecond);
+  const TestLeg child = make_leg("child");
+  TestLeg late = make_leg(leg.call_id);
+  late.start = child.start;
+  pb::Record state = child.make_state("proxy", child.start + kSecond);
+  state.mutable_leg_state()->set_is_originated(true);
+  pb::Record bye = late.make_fragment("proxy", late.start);
+  bye.mutable_fragment()->clear_last_media_offset();
+  publish_records(
+      {state, child.make_fragment("proxy", child.start), child.make_link(pb::LinkRecord::PARENT, late),
+       late.make_link(pb::LinkRecord::CHILD, child), bye, late.make_expectation("proxy", "proxy", 1),
+       late.make_receipt("proxy", 1), late.make_fragment("proxy", late.start)});
+  cluster->run_for(kMinute);
+  for (const TestLeg& erased : {leg, child}) {
+    EXPECT_FALSE(has_record("index1", erased)) << erased.call_id;
+    EXPECT_THAT(find_calls(erased.call_id).value(), IsEmpty());
+  }
+}
+
+TEST_F(LateLegDeletionTest, MediaOfALaterCallWhoseSilentNodeHasSentABindingIsNotErased) {
+  cluster->set_node_isolated("relay", true);
+  cluster->run_for(10 * kSecond);
+  const TestLeg later = make_leg(leg.call_id);
+  publish_records({later.make_state("relay", later.start + kSecond),
+                   later.make_expectation("relay", "proxy", 1), later.make_receipt("proxy", 1),
+                   later.make_fragment("proxy", later.start)});
+  cluster->run_for(5 * kMinute);
+  cluster->set_node_isolated("relay", false);
+  cluster->run_for(kMinute);
+  EXPECT_EQ(find_call(leg.call_id).fragments_size(), 1);
+}
+
+TEST_F(LateLegDeletionTest, RecordOfANodeThatMissedSignalingWaitsForTheSilentSniffer) {
+  cluster->set_node_isolated("relay", true);
+  get_node("proxy").lose_power();
+  cluster->run_for(10 * kSecond);
+  const TestLeg later = make_leg(leg.call_id);
+  get_publisher("relay").publish_record(later.make_state("relay", later.start + kSecond));
+  get_node("proxy").start_process();
+  cluster->run_for(5 * kSecond);
+  publish_records({make_leg(leg.call_id).make_fragment("proxy", cluster->get_time())});
+  cluster->run_for(5 * kMinute);
+  cluster->set_node_isolated("relay", false);
+  cluster->run_for(kMinute);
+  EXPECT_EQ(find_call(leg.call_id).fragments_size(), 1);
+}
+
+// The index has the same records as after publish_child_of_unpublished_later_call.
 TEST_F(LateLegDeletionTest, KnownIssueErasureWaitsForASnifferThatIsDown) {
   get_node("relay").lose_power();
   const TestLeg child = make_leg("child");

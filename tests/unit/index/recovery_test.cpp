@@ -493,6 +493,7 @@ TEST_F(RecoveryTest, RestoreWaitsForTheObserversWithTheDeletionLog) {
   store_calls(3);
   const Bytes backup = take_backup("index1");
   ASSERT_TRUE(run_task(get_client().delete_call(find_call("call9"))).ok());
+  cluster->run_for(40 * kSecond);
   for (const char* node : {"proxy", "relay"}) get_node(node).lose_power();
   restart_with_disk("client", {});
   for (const char* node : {"index1", "index2", "index3"}) erase_disk(node);
