@@ -65,7 +65,7 @@ sniffer is awaited until it returns or is decommissioned, because hidden records
 | Answers of half the observers, with each request sent to a majority | Chosen |
 
 The wait applies only where two replicas of a shard are not yet verified and this one has rebooted, and to a restore. A process that finds its resident mark has every write that it
-acknowledged, so an upgrade or a restart needs no observer. Observers of release 0.4.0 have no log, and do not count.
+acknowledged, so an upgrade or a restart needs no observer. Nor does a disk that its witnesses confirm, which is why each logged request also makes the replicas send them their marks. Observers of release 0.4.0 have no log, and do not count.
 
 A request still succeeds if a majority does not answer within 1 s, because a deletion must work during an outage. The others then copy it when they return. If all nodes that have it are rolled
 back or down before that, no node can know of it.

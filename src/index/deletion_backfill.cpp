@@ -7,8 +7,6 @@
 namespace callcap {
 namespace {
 
-constexpr const char* kCompletionPath = "index/deletions-logged";
-constexpr uint32_t kCompletionFormatVersion = 1;
 constexpr size_t kPageRowCount = 500;
 constexpr Duration kRetryDelay = 10 * kSecond;
 // The rows that a replica has replayed from its journal are in its tables after this time.
@@ -52,23 +50,14 @@ Task<Status> log_stored_decisions(NodeContext& context, Replica& replica, KeyVal
 }  // namespace
 
 Task<> backfill_deletion_log(NodeContext& context, Replica& replica, KeyValueStore& store) {
-  const auto run_job = [&](auto job) {
-    return run_in_worker(context.loop, WorkerPool::kDisk, std::move(job));
-  };
-  if ((co_await run_job([&] {
-        return read_checked_file(context.disk, kCompletionPath, kCompletionFormatVersion);
-      })).ok())
-    co_return;
+  if (replica.get_progress().has_backfilled_deletion_log()) co_return;
   for (const Duration delay : {Duration{0}, kMaxBufferDuration}) {
     co_await sleep_for(context.loop, delay);
     do {
       co_await sleep_for(context.loop, kRetryDelay);
     } while (replica.is_salvaging() || !(co_await log_stored_decisions(context, replica, store)).ok());
   }
-  // After a failure, the next process repeats the work.
-  (co_await run_job([&] {
-    return replace_checked_file(context.disk, kCompletionPath, kCompletionFormatVersion, {});
-  })).IgnoreError();
+  replica.get_progress().set_has_backfilled_deletion_log(true);
 }
 
 }  // namespace callcap

@@ -259,8 +259,8 @@ Task<ShardFailures> QuorumClient::write_rows(std::vector<pb::Row> rows, ShardMas
   for (const pb::Row& row : rows) shards |= get_target_shards(row.key(), coverage_shards);
   auto answers = co_await send_rows(rows, shards, /*awaits_witnesses=*/false);
   // The rows are sent again, because a replica can have restarted on an earlier disk since it answered.
-  if (const ShardMask unwitnessed =
-          co_await find_unwitnessed_shards(answers, shards & ~answers.failures.shards)) {
+  const ShardMask unwitnessed = co_await find_unwitnessed_shards(answers, shards & ~answers.failures.shards);
+  if (unwitnessed != 0) {
     const auto witnessed = co_await send_rows(rows, unwitnessed, /*awaits_witnesses=*/true);
     answers.failures.add_failures(witnessed.failures);
   }
@@ -270,9 +270,14 @@ Task<ShardFailures> QuorumClient::write_rows(std::vector<pb::Row> rows, ShardMas
     std::ranges::move(make_log_entries({row.key(), row.values()}, context_.clock.get_time()),
                       std::back_inserter(entries));
   }
+  ShardMask logged_shards = 0;
+  for (const pb::DeletionLogEntry& entry : entries) logged_shards |= get_row_shards(entry.key());
   if (const Status status = co_await log_entries(context_, std::move(entries), answers.answering_nodes);
       !status.ok())
     answers.failures.add_failures({shards, status});
+  // Replicas whose witnesses confirm their disks do not wait for the log.
+  if ((logged_shards & ~unwitnessed) && are_witnesses_required())
+    co_await send_rows({}, logged_shards & ~unwitnessed, /*awaits_witnesses=*/true);
   if (session_failures_) session_failures_->add_failures(answers.failures);
   co_return answers.failures;
 }

@@ -212,7 +212,8 @@ Task<> Replication::verify_disk() {
   while (true) {
     co_await sleep_for(context_.loop, kWitnessRetryDelay);
     if (!replica_.has_unverified_shards()) co_return;
-    if (std::ranges::any_of(peers_, [](const auto& entry) { return !entry.second.state; }))
+    if (!deletion_log_status_.ok() ||
+        std::ranges::any_of(peers_, [](const auto& entry) { return !entry.second.state; }))
       co_await verification_->query_nodes();
   }
 }
@@ -301,7 +302,8 @@ bool Replication::needs_rollback_check(size_t shard) const {
 
 // Replicas that have rebooted together cannot tell their latest disks from earlier ones.
 Status Replication::check_deletion_log(size_t shard) const {
-  if (replica_.matches_resident_mark() || !needs_rollback_check(shard)) return absl::OkStatus();
+  if (replica_.matches_resident_mark() || !needs_rollback_check(shard) || is_disk_witnessed())
+    return absl::OkStatus();
   Timestamp write_mark = 0;
   for (const ReplicaDisk& disk : list_disks(shard))
     write_mark = std::max({write_mark, disk.write_mark, disk.progress.replayed_write_mark()});
@@ -412,7 +414,11 @@ bool Replication::is_disk_latest(const pb::ShardReplicas& replicas,
     return name == context_.name || name == unreachable_node || verification_->has_answer(name) ||
            is_decommissioned(name);
   };
-  return verification_->has_witness_quorum() && std::ranges::all_of(replicas.nodes(), has_answer) &&
+  return is_disk_witnessed() && std::ranges::all_of(replicas.nodes(), has_answer);
+}
+
+bool Replication::is_disk_witnessed() const {
+  return !verification_->is_refuted() && verification_->has_witness_quorum() &&
          context_.loop.get_monotonic_time() >= verification_start_time_ + kMaxPublisherInterval &&
          requires_witnesses(*context_.membership.get_view());
 }

@@ -365,7 +365,7 @@ TEST_F(DeletionLogTest, DecisionsOfAReleaseWithoutALogEnterIt) {
   delete_keep_and_revoke();
   Disks disks = take_snapshots({"index1", "index2", "index3", "client", "proxy", "relay"});
   for (auto& [name, disk] : disks)
-    std::erase_if(disk, [](const auto& file) { return file.first.find("deletions") != std::string::npos; });
+    std::erase_if(disk, [](const auto& file) { return file.first.starts_with("deletions/"); });
   restart_with_disks(disks);
   cluster->run_for(7 * kMinute);
   restart_with_disks(old_disks);

@@ -268,17 +268,19 @@ TEST_F(LostShardTest, OldDisksOfAllReplicasUndoNoDeletion) {
 TEST_F(LostShardTest, OldDisksAreReportedAfterASecondRestartWithoutWitnesses) {
   start_cluster();
   std::map<std::string, SimulatedDisk::Snapshot> disks;
-  for (const std::string& name : replicas) disks[name] = get_node(name).get_disk().take_snapshot();
+  // The replicas need two observers. These know no later marks, so "proxy" is the only witness.
+  for (const char* name : {"index1", "index2", "index3", "client", "relay"})
+    disks[name] = get_node(name).get_disk().take_snapshot();
   store_calls("lost");
   for (const auto& [name, node] : cluster->get_nodes()) node->lose_power();
   cluster->run_for(10 * kSecond);
-  for (const std::string& name : replicas) restart_with_disk(name, disks[name]);
+  for (const auto& [name, disk] : disks) restart_with_disk(name, disk);
   cluster->run_for(20 * kSecond);
   // Any write advances the marks beyond those that the witnesses have.
   SimulatedNode& writer = get_node("index1");
   ASSERT_TRUE(writer.run_task(make_index_client(writer.get_context())->put_entry({"entry", 1})).ok());
   cluster->run_for(kSecond);
-  for (const std::string& name : replicas) get_node(name).kill_process();
+  for (const auto& [name, disk] : disks) get_node(name).kill_process();
   for (const auto& [name, node] : cluster->get_nodes()) node->start_process();
   cluster->run_for(20 * kSecond);
   EXPECT_TRUE(absl::IsUnavailable(find_calls("lost0").status()));
