@@ -200,7 +200,8 @@ Timing CandidateInspector::find_timing(bool follows_other_call) const {
       context_.run_start > binding.range.start + kAnswerWindow && !follows_other_call)
     return Timing::kUnknown;
   const Timestamp call_start = context_.bindings.find_call_start(binding);
-  const bool is_older = context_.run_start < call_start - kTimeTolerance;
+  const bool is_older =
+      context_.run_start < call_start - kTimeTolerance && !lasts_with_delayed_call(context_, best_);
   if (follows_other_call || (is_older && (key_.has_ssrc() || address_ != AddressMatch::kBoth)))
     return Timing::kBeforeCall;
 
@@ -277,7 +278,7 @@ bool CandidateInspector::is_hold_confirmed(const BindingMatch& match) const {
   const TimeRange hold = {binding.range.start, start + 1};
   // Other calls can have the same peer address.
   if (!match.has_local_address() &&
-      !coverage.has_all_bindings({std::min(hold.start, start), start + kTimeTolerance}))
+      !coverage.has_bindings_in_scope({std::min(hold.start, start), start + kTimeTolerance}))
     return false;
   const bool is_covered = coverage.covers_binding(binding, hold);
   if (is_covered && start < binding.range.start + kAnswerWindow) return true;
