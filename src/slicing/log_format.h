@@ -31,6 +31,8 @@ enum class ControlType : uint8_t {
   kIsolation,
   kClockOffset,
   kDecryptionFailure,
+  kSkippedMessage,
+  kSelectorFilter,
 };
 
 inline constexpr uint32_t kMaxTrackCount = 1 << 24;
