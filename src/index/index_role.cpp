@@ -1,6 +1,7 @@
 #include "index/index_role.h"
 
 #include "index/backup_restorer.h"
+#include "index/call_export.h"
 #include "index/deletion_backfill.h"
 #include "index/sealer.h"
 #include "index/withheld_eraser.h"
@@ -35,6 +36,7 @@ class IndexRole : public Role {
     loop_.spawn_task(sealer_.seal_continuously());
     loop_.spawn_task(erase_withheld_packets_continuously(context_, replica_));
     loop_.spawn_task(backfill_deletion_log(context_, replica_, store_));
+    loop_.spawn_task(rewrite_late_records(context_, replica_.get_store().get_call_table()));
     loop_.spawn_task(restorer_.restore_continuously());
   }
 

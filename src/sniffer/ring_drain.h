@@ -37,6 +37,8 @@ class RingDrain {
   // within kInterval of the previous move. The next move releases their ring space, so that the caller can
   // spill them first, unless the rings are nearly full.
   void move_packets(Timestamp now);
+  // Replaces SnifferOptions::batch_interval for the later polls.
+  void set_read_interval(Duration interval) { batch_interval_ = interval; }
   // Returns the polls that a later process needs once their ring space is released.
   std::vector<BufferedPoll> take_unspilled_polls();
   // Releases the ring space of all moved packets.

@@ -120,5 +120,26 @@ TEST(LiveCaptureTest, UnmatchedOverflowLosesMediaUntilNewRingsHaveTheirFilters) 
   EXPECT_EQ(losses[0].range().end(), kStartTime + 2 * kPollInterval);
 }
 
+TEST(LiveCaptureTest, PollsOfASaturatedEngineStayShort) {
+  OverflowingSource source;
+  FixedClock clock;
+  LiveCapture capture(source, clock,
+                      LoggedEngine({.node = "proxy"}, std::make_shared<Topology>(), make_first_batch()), {},
+                      {}, {.batch_interval = kPollInterval});
+  Timestamp time = kStartTime;
+  Duration busy_time = 0;
+  // Returns the time range that the poll has read. It takes `load_factor` times as long.
+  const auto run_poll = [&](int load_factor) {
+    const Timestamp end =
+        capture.poll_source({.now = kStartTime + kMinute, .previous_busy_time = busy_time}).time;
+    busy_time = (end - time) * load_factor;
+    return end - std::exchange(time, end);
+  };
+  const Duration full_range = run_poll(10);
+  for (int count = 0; count < 5; ++count) EXPECT_LE(run_poll(10) * 10, 300 * kMillisecond);
+  for (int count = 0; count < 5; ++count) run_poll(0);
+  EXPECT_EQ(run_poll(0), full_range);
+}
+
 }  // namespace
 }  // namespace callcap
