@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "base/time_units.h"
-#include "cluster/registration.h"
 #include "index/ticks.h"
 #include "manifest/timeouts.h"
 
@@ -54,7 +53,7 @@ Task<> Sealer::seal_due_calls() {
   if (legs.empty()) co_return;
   StatusOr<CoverageSnapshot> coverage = co_await read_recent_coverage(selection);
   if (!coverage.ok()) co_return schedule_retries(legs);
-  coverage->complete_until = complete_until_;
+  coverage->erasure_horizon = erasure_horizon_;
 
   TaskGroup<Status> batches(context_.loop);
   // A batch is read again if any of its calls has a further node.
@@ -71,26 +70,19 @@ Task<> Sealer::seal_due_calls() {
 
 // Runs beside the sealing rounds, so that a shard without a quorum delays none of them.
 Task<> Sealer::update_complete_time() {
-  const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
   const Timestamp now = context_.clock.get_time();
-  std::vector<std::string> sniffers;
-  std::set<std::string> keys;
-  for (const pb::NodeInfo& node : view->get_nodes()) {
-    // A former sniffer still publishes its log for a short time.
-    const std::optional<TimeRange> range = get_sniffer_range(node);
-    if (!range || range->end < now - kSealTimeout) continue;
-    sniffers.push_back(node.name());
-    std::ranges::move(list_recent_coverage_keys(node.name(), now), std::inserter(keys, keys.end()));
-  }
-  const StatusOr<CoverageSnapshot> coverage = co_await reader_.read_coverage(std::move(keys), kAllShards);
-  if (coverage.ok()) {
-    const CoverageTable& table = coverage->timelines.get_table(context_.clock.get_timeline());
+  std::set<std::string> nodes;
+  for (const auto view = context_.membership.get_view(); const pb::NodeInfo& node : view->get_nodes())
+    nodes.insert(node.name());
+  StatusOr<ProgressByNode> progress = co_await reader_.read_progress(std::move(nodes));
+  if (progress.ok()) {
     Timestamp time = now;
-    for (const std::string& node : sniffers)
-      time = std::min(time, CallCoverage(table, node, kMaxTimestamp, kAllShards).get_published_until());
+    for (const auto& [name, node] : *progress) time = std::min(time, node.published_until);
     // A node can get an INVITE this much later than the traffic that it caused, as a HEP copy or a
     // retransmission.
-    complete_until_ = time - kTailDuration;
+    erasure_horizon_ = {.complete_until = time - kTailDuration};
+    if (time < now - kSealTimeout)
+      erasure_horizon_.progress = std::make_shared<ProgressByNode>(*std::move(progress));
   }
   co_await sleep_for(context_.loop, kErasureRetryDelay / 2);
   is_updating_complete_time_ = false;
