@@ -238,17 +238,28 @@ class InstanceComparison {
     return is_reused ? Identifier::kReused : Identifier::kCommon;
   }
 
+  // True if the later INVITE can forward `attempt`, although a proxy that hides its topology has changed the
+  // Via.
+  bool may_mask_via(const Instance& instance, const Instance::Attempt& attempt) const {
+    const Numbers numbers = compare_numbers(instance, later_);
+    return instance.end == 0 && attempt.end == 0 && later_.loss_end <= attempt.start &&
+           (numbers == Numbers::kEqual ||
+            (numbers == Numbers::kOneDifferent && later_.start <= attempt.start + kForkWindow));
+  }
+
   Sender find_sender() const {
     if (!later_.has_invite || later_.attempts.empty()) return Sender::kUnrelated;
     const uint64_t sender = later_.attempts.front().source;
     Sender result = Sender::kUnrelated;
     for (const Instance& instance : call_) {
       // Another node has the transactions that it has sent for its call.
-      const bool is_current =
-          (is_open(instance) || instance.has_open_side) && !may_have_missed_end(instance) &&
-          (is_on_same_node(instance) ? later_.may_be_from_b2bua : instance.host != sender);
+      const bool is_current = (is_open(instance) || instance.has_open_side) &&
+                              !may_have_missed_end(instance) &&
+                              (is_on_same_node(instance) || instance.host != sender);
       for (const Instance::Attempt& attempt : instance.attempts) {
-        if (is_current && attempt.destination == sender && attempt.source != sender &&
+        const bool is_forwarded =
+            !is_on_same_node(instance) || later_.may_be_from_b2bua || may_mask_via(instance, attempt);
+        if (is_current && is_forwarded && attempt.destination == sender && attempt.source != sender &&
             (attempt.end == 0 ? !is_setup_over() || answer_time_ != 0
                               : attempt.final_status / 100 == 2 && !attempt.has_bye))
           return Sender::kOpenAttempt;

@@ -6,6 +6,7 @@
 
 #include "cluster/registration.h"
 #include "fragment/fragment.h"
+#include "index/hidden_record_eraser.h"
 #include "index/row_losses.h"
 #include "index/search_terms.h"
 #include "manifest/deletions.h"
@@ -51,16 +52,7 @@ Timestamp get_evaluation_time(const Call& call, Timestamp now) {
 }
 
 std::vector<const pb::Record*> parse_records(const RowSet& legs, google::protobuf::Arena& arena) {
-  std::vector<const pb::Record*> records;
-  for (const auto& [key, row] : legs.rows) {
-    const pb::LegId leg = to_proto(parse_leg_key(key));
-    for (const std::string_view value : split_values(row.values)) {
-      auto* record = google::protobuf::Arena::CreateMessage<pb::Record>(&arena);
-      if (!record->ParseFromArray(value.data(), value.size())) continue;
-      *record->mutable_leg() = leg;
-      records.push_back(record);
-    }
-  }
+  std::vector<const pb::Record*> records = legs.parse_records(arena);
   remove_restored_duplicates(records);
   const auto add_records = [&](std::vector<pb::Record> derived_records) {
     for (pb::Record& record : derived_records)
@@ -467,44 +459,9 @@ std::optional<EvaluatedCall> evaluate_row(const RowSet& legs, const std::string&
   return result;
 }
 
-// Returns a result for each row that has hidden records, with the tombstones that erase them.
-std::vector<EvaluatedCall> erase_hidden_records(std::span<const pb::Record* const> records,
-                                                Timestamp complete_until) {
-  const Deletions deletions(records);
-  // By leg, and by DeletionRecord.only_node.
-  std::map<LegId, std::map<std::optional<std::string>, RangeSet>> ranges_by_leg;
-  std::set<LegId> awaiting_legs;
-  for (const pb::Record* record : records) {
-    const std::optional<TimeRange> range = deletions.find_erasure_range(*record);
-    if (!range) continue;
-    RangeSet& ranges =
-        ranges_by_leg[from_proto(record->leg())]
-                     [deletions.needs_node_tombstone(*record) ? std::optional(record->node()) : std::nullopt];
-    if (range->end <= complete_until) {
-      ranges.add_range(*range);
-    } else {
-      awaiting_legs.insert(from_proto(record->leg()));
-    }
-  }
-  std::vector<EvaluatedCall> results;
-  for (const auto& [leg, ranges_by_node] : ranges_by_leg) {
-    EvaluatedCall& result =
-        results.emplace_back(EvaluatedCall{.legs = {{leg, {0, kMaxTimestamp}}},
-                                           .shards = get_leg_shard(leg),
-                                           .is_deleted = true,
-                                           .awaits_erasure = awaiting_legs.contains(leg)});
-    for (const auto& [node, ranges] : ranges_by_node) {
-      for (const TimeRange& range : ranges.get_ranges())
-        result.required_writes.push_back(make_record_row(make_tombstone(leg, range, node)));
-    }
-  }
-  return results;
-}
-
-void finish_deletion(const Call& call, Timestamp complete_until, EvaluatedCall& result) {
+void finish_deletion(const Call& call, const HiddenRecordEraser& eraser, EvaluatedCall& result) {
   result.is_deleted = true;
-  result.awaits_erasure = call.get_start() >= call.deletion_end &&
-                          std::max(call.get_start(), call.deletion_link_time) >= complete_until;
+  result.awaits_erasure = !eraser.may_erase_call(call);
   if (result.awaits_erasure) return;
   for (pb::Record& record : make_tombstones(result.legs, result.record_range.start,
                                             std::max(call.deletion_end, result.deletion_end),
@@ -558,7 +515,8 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
   RowValueCache cache;
   retention_horizon = std::max(retention_horizon, legs.retention_horizon);
   std::vector<const pb::Record*> records = parse_records(legs, arena);
-  std::vector<EvaluatedCall> erasures = erase_hidden_records(records, coverage.complete_until);
+  const HiddenRecordEraser eraser(records, coverage.erasure_horizon);
+  std::vector<EvaluatedCall> erasures = eraser.erase_records(records);
   const Timestamp removal_horizon = find_latest_horizon(records, retention_horizon) - kMinRemovalDelay;
   for (Call& call : assemble_calls(std::move(records), removal_horizon)) {
     EvaluatedCall result{.status = check_call_rows(legs, call),
@@ -576,13 +534,11 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
     if (is_kept) list_unkept_records(call, result);
     if (is_expired) expire_unkept_fragments(call, arena);
     expire_restored_fragments(call, arena);
-    for (const CallLeg& leg : call.legs)
-      result.legs.push_back({leg.id, leg.scope, leg.start, leg.parent, leg.is_start_missed(),
-                             leg.find_history(), leg.exceptions});
+    for (const CallLeg& leg : call.legs) result.legs.push_back(make_leg_scope(leg));
     result.call_records = list_call_versions(call);
     result.search_leg_index = find_search_leg_index(call);
     if (result.status.ok() && call.deletion_end != 0) {
-      finish_deletion(call, coverage.complete_until, result);
+      finish_deletion(call, eraser, result);
     } else if (result.status.ok()) {
       require_coverage(call, result.nodes, coverage, evaluation);
       if (!list_unmatched_refer_times(call).empty())

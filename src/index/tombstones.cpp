@@ -1,15 +1,22 @@
 #include "index/tombstones.h"
 
 #include "manifest/deletions.h"
+#include "manifest/withheld_packets.h"
 #include "records/conversions.h"
 
 namespace callcap {
 
-pb::Record make_tombstone(const LegId& leg, TimeRange range, const std::optional<std::string>& only_node) {
-  pb::Record record = make_record(leg, "", range.start);
-  record.mutable_deletion()->set_end(range.end);
-  if (only_node) record.mutable_deletion()->set_only_node(*only_node);
-  return record;
+LegScope make_leg_scope(const CallLeg& leg) {
+  LegScope scope{leg.id,
+                 leg.scope,
+                 leg.start,
+                 leg.parent,
+                 leg.is_start_missed(),
+                 leg.find_history(),
+                 list_referenced_ranges(leg.records)};
+  for (const pb::Record* state : leg.states) scope.sip_nodes.push_back(state->node());
+  scope.exceptions = leg.exceptions;
+  return scope;
 }
 
 std::vector<pb::Record> make_tombstones(std::span<const LegScope> legs, Timestamp call_start, Timestamp end,
@@ -18,13 +25,15 @@ std::vector<pb::Record> make_tombstones(std::span<const LegScope> legs, Timestam
   std::map<LegId, size_t> indexes;
   for (const LegScope& leg : legs) {
     indexes.emplace(leg.id, records.size());
-    records.push_back(make_tombstone(
-        leg.id, {std::max(leg.scope.start, call_start - kDeletionMargin), std::min(leg.scope.end, end)}));
-    for (const std::string& node : leg.exceptions.excluded_nodes)
-      records.back().mutable_deletion()->add_excluded_nodes(node);
-    records.back().mutable_deletion()->set_is_root(has_root && !leg.parent);
-    records.back().mutable_deletion()->set_is_start_missed(leg.is_start_missed);
-    write_dialog_history(leg.history, *records.back().mutable_deletion());
+    const Timestamp start = std::max(leg.scope.start, call_start - kDeletionMargin);
+    pb::DeletionRecord& deletion = *records.emplace_back(make_record(leg.id, "", start)).mutable_deletion();
+    deletion.set_end(std::min(leg.scope.end, end));
+    deletion.set_is_root(has_root && !leg.parent);
+    deletion.set_is_start_missed(leg.is_start_missed);
+    deletion.mutable_withheld_ranges()->Assign(leg.withheld_ranges.begin(), leg.withheld_ranges.end());
+    deletion.mutable_sip_nodes()->Assign(leg.sip_nodes.begin(), leg.sip_nodes.end());
+    for (const std::string& node : leg.exceptions.excluded_nodes) deletion.add_excluded_nodes(node);
+    write_dialog_history(leg.history, deletion);
   }
   const auto add_linked_leg = [&](size_t index, size_t linked_index) {
     pb::DeletionRecord::LinkedLeg& entry = *records[index].mutable_deletion()->add_linked_legs();
@@ -40,11 +49,12 @@ std::vector<pb::Record> make_tombstones(std::span<const LegScope> legs, Timestam
   }
   for (const LegScope& leg : legs) {
     for (const auto& [node, scope_end] : leg.exceptions.scope_ends) {
-      // The tombstone also hides the later records of a call in progress.
-      records.push_back(make_tombstone(
-          leg.id, {leg.scope.end, std::clamp(end, leg.scope.end + 1, std::max(scope_end, leg.scope.end + 1))},
-          node));
-      write_dialog_history(leg.history, *records.back().mutable_deletion());
+      pb::DeletionRecord& deletion =
+          *records.emplace_back(make_record(leg.id, "", leg.scope.end)).mutable_deletion();
+      // A range that is not empty also hides the later records of a call in progress.
+      deletion.set_end(std::max(leg.scope.end + 1, std::min(scope_end, end)));
+      deletion.set_only_node(node);
+      write_dialog_history(leg.history, deletion);
     }
   }
   std::erase_if(records, [](const pb::Record& record) { return record.deletion().end() <= record.time(); });

@@ -153,7 +153,7 @@ Timestamp find_deletion_end(const Call& call) {
 
 Deletions::Deletions(std::span<const pb::Record* const> records) {
   for (const pb::Record* record : records) {
-    if (!record->has_deletion()) continue;
+    if (record->deletion().end() == 0) continue;
     const pb::DeletionRecord& deletion = record->deletion();
     tombstones_.emplace(from_proto(record->leg()),
                         Tombstone{{record->time(), deletion.end() + kMaxHiddenDuration},
@@ -207,7 +207,7 @@ const Deletions::Tombstone* Deletions::find_tombstone(const LegId& leg, Timestam
 }
 
 std::optional<TimeRange> Deletions::find_erasure_range(const pb::Record& record) const {
-  if (tombstones_.empty() || record.has_deletion() || record.has_withheld()) return std::nullopt;
+  if (tombstones_.empty() || record.has_deletion() || is_stream_record(record)) return std::nullopt;
   const Timestamp time = get_scope_time(record);
   const Tombstone* tombstone = find_tombstone(from_proto(record.leg()), time, record.node());
   return tombstone ? std::optional(TimeRange{tombstone->hidden_range.start, time + 1}) : std::nullopt;
@@ -219,7 +219,7 @@ bool Deletions::hides_record(const pb::Record& record) const {
           find_tombstone(from_proto(record.leg()), get_scope_time(record), record.node()));
 }
 
-bool Deletions::needs_node_tombstone(const pb::Record& record) const {
+bool Deletions::overlaps_other_call(const pb::Record& record) const {
   return !applies_to_all_nodes(
       *find_tombstone(from_proto(record.leg()), get_scope_time(record), record.node())->fact);
 }

@@ -28,8 +28,8 @@ class Deletions {
   void mark_call(Call& call) const;
   // If `record` is hidden, returns the range of a tombstone that erases it too.
   std::optional<TimeRange> find_erasure_range(const pb::Record& record) const;
-  // True if the hidden `record` overlaps a call on other nodes, so its tombstone must name its node.
-  bool needs_node_tombstone(const pb::Record& record) const;
+  // True if the hidden `record` overlaps a call on other nodes, so no time range may erase it.
+  bool overlaps_other_call(const pb::Record& record) const;
 
  private:
   struct Tombstone {
