@@ -14,6 +14,16 @@ import {createRetentionCard} from './retention_card.js';
 import {createCallTable, createGapTable} from './tables.js';
 import {createTimeline} from './timeline.js';
 
+/** @param {Manifest} manifest */
+function createOutageNote(manifest) {
+  const nodes = [...new Set(manifest.other_outages.map((outage) => outage.node))];
+  const text = [
+    nodes.length > 0 && `Other outages, on nodes that are unlikely to have had a part of the call: ${nodes.join(', ')}.`,
+    Date.parse(manifest.outages_final_at ?? '') > Date.now() && 'A node that failed in the last 15 s is not yet listed.',
+  ].filter(Boolean).join(' ');
+  return text !== '' && createHtml('p', {class: 'muted'}, text);
+}
+
 /**
  * @param {Manifest} manifest
  * @param {(Node | false)[]} buttons
@@ -116,7 +126,8 @@ function createMediaCards(actions) {
       createHtml('p', {class: 'empty'}, 'No node saw RTP of this call.')),
     !actions.isProvisional && createCard('Timeline', createTimeline(manifest)),
     manifest.gaps.length > 0 && createCard('Capture gaps', createGapTable(manifest.gaps)),
-    manifest.possible_gaps.length > 0 && createCard('Possible gaps', createGapTable(manifest.possible_gaps)));
+    manifest.possible_gaps.length > 0 && createCard('Possible gaps', createGapTable(manifest.possible_gaps)),
+    createOutageNote(manifest));
 }
 
 /** Returns a function that makes the address name a call by its id, because a later call can reuse the Call-ID. */

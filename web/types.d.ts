@@ -81,6 +81,8 @@ interface Manifest {
   legs: Leg[];
   gaps: Gap[];
   possible_gaps: Gap[];
+  other_outages: Gap[];
+  outages_final_at: string | null;
   findings: Finding[];
   media_path: MediaHop[];
   fax: {outcome: 'completed' | 'failed' | 'unknown', page_count: number, message: string} | null;

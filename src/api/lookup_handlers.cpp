@@ -62,6 +62,7 @@ HttpResponse report_not_yet_sealed(pb::Manifest manifest, Timestamp now) {
 
   manifest.clear_gaps();
   manifest.clear_possible_gaps();
+  manifest.clear_other_outages();
   manifest.clear_packet_count();
   manifest.clear_revision();
   Json body = make_manifest_json(manifest);

@@ -1,9 +1,11 @@
 #include "client/call_report.h"
 
 #include <absl/strings/str_split.h>
+#include <absl/time/clock.h>
 #include <fmt/color.h>
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/time_units.h"
 #include "client/ladder_text.h"
@@ -81,6 +83,18 @@ std::string render_findings(const Json& manifest, const ReportOptions& options) 
 std::string render_gaps(const Json& gaps) {
   std::string text;
   for (const Json& gap : gaps) text += fmt::format("  {}\n", describe_gap(gap));
+  return text;
+}
+
+std::string render_other_outages(const Json& manifest) {
+  std::set<std::string> nodes;
+  for (const Json& outage : manifest.value("other_outages", Json::array())) nodes.insert(get_text(outage, "node"));
+  std::string text;
+  if (!nodes.empty())
+    text = fmt::format("  {}: unlikely to have had a part of the call\n", fmt::join(nodes, ", "));
+  if (manifest.value("outages_final_at", Json()).is_string() &&
+      get_timestamp(manifest, "outages_final_at") > absl::ToUnixMicros(absl::Now()))
+    text += "  A node that failed in the last 15 s is not yet listed\n";
   return text;
 }
 
@@ -169,6 +183,7 @@ std::string render_call_report(const Json& manifest, const ReportOptions& option
   add_section("Gaps", render_gaps(manifest.at("gaps")));
   if (const Json gaps = manifest.value("possible_gaps", Json::array()); !gaps.empty())
     add_section("Possible gaps", render_gaps(gaps));
+  if (const std::string text = render_other_outages(manifest); !text.empty()) add_section("Other outages", text);
   if (is_sealed) {
     add_section("Findings", render_findings(manifest, options));
   } else {

@@ -296,6 +296,7 @@ void add_possible_gaps(const RowSet& legs, const Call& call, const CoverageSnaps
   require_coverage_keys(std::move(keys), coverage, evaluation);
   for (pb::ManifestGap& gap : find_possible_gaps(call, result.end, table, result.manifest, coverage.time))
     *result.manifest.add_possible_gaps() = std::move(gap);
+  add_other_outages(call, table, coverage.time, result.manifest);
   if (std::optional<pb::ManifestGap> gap = find_late_row_loss(legs, call, result.manifest))
     *result.manifest.add_possible_gaps() = *std::move(gap);
 }

@@ -585,12 +585,13 @@ std::vector<pb::ManifestGap> find_gaps_until(const Call& call, const CallEnd& en
 std::vector<pb::ManifestGap> find_live_gaps(const Call& call, const CallEnd& end,
                                             const CoverageTable& coverage) {
   std::vector<pb::ManifestGap> gaps = find_gaps_until(call, end, coverage, end.time + kTailDuration);
-  // Any other gap can explain why two nodes differ.
-  if (!gaps.empty()) return gaps;
   for (const auto& [node, ranges] : find_bypassed_nodes(call, end, coverage)) {
+    // Any other gap of the node can explain what it lacks.
+    if (std::ranges::count(gaps, node, &pb::ManifestGap::node) != 0) continue;
     append_gaps(gaps, node, ranges, get_gap_reason_name(GapReason::kAddressMoved),
                 fmt::format("{} lacks packets that another node exchanged with its address", node));
   }
+  std::ranges::stable_sort(gaps, {}, [](const pb::ManifestGap& gap) { return gap.range().start(); });
   return gaps;
 }
 

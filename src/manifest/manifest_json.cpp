@@ -202,6 +202,8 @@ Json make_manifest_json(const pb::Manifest& manifest) {
   json["packet_count"] = manifest.packet_count();
   json["gaps"] = make_array_json(manifest.gaps(), make_gap_json);
   json["possible_gaps"] = make_array_json(manifest.possible_gaps(), make_gap_json);
+  json["other_outages"] = make_array_json(manifest.other_outages(), make_gap_json);
+  json["outages_final_at"] = make_time_json(manifest.outages_final_at());
   json["findings"] = make_array_json(manifest.findings(), make_finding_json);
   json["legs"] = make_array_json(manifest.legs(), make_leg_json);
   json["media_path"] = make_media_path_json(manifest);

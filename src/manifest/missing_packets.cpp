@@ -24,6 +24,7 @@ class HopEnd {
         records_[{stream.interface(), stream.direction()}][stream.range().start()];
     if (!longest || longest->packet_count() < stream.packet_count()) longest = &stream;
     is_sender_ |= stream.direction() == static_cast<uint32_t>(Direction::kEgress);
+    has_exact_counts_ &= stream.has_exact_count();
     times_.add_range(from_proto(stream.range()));
     losses_.add_ranges(find_sequence_losses(stream));
   }
@@ -31,10 +32,11 @@ class HopEnd {
   bool is_sender() const { return is_sender_; }
 
   // Returns the times at which this end can lack packets that `other` has.
-  RangeSet find_missing_times(const HopEnd& other) const {
+  RangeSet find_missing_times(const HopEnd& other, bool is_rtp) const {
     const Counts counts = count_packets();
     const Counts other_counts = other.count_packets();
     if (counts.captured >= other_counts.captured) return {};
+    if (!is_rtp) return RangeSet(widen_range(get_enclosing_range(other.times_), kHopMargin));
     RangeSet missing = losses_;
     if (counts.captured + counts.lost == other_counts.captured + other_counts.lost) return missing;
     // Sequence numbers reveal no loss before the first packet of a record or after its last.
@@ -46,10 +48,13 @@ class HopEnd {
     return missing;
   }
 
-  // As find_missing_times, for a stream without sequence numbers.
-  RangeSet find_unsequenced_missing_times(const HopEnd& other) const {
-    if (count_packets().captured >= other.count_packets().captured) return {};
-    return RangeSet(widen_range(get_enclosing_range(other.times_), kHopMargin));
+  // As find_missing_times, but empty unless the records prove a loss.
+  RangeSet find_proven_losses(const HopEnd& other, bool is_rtp) const {
+    if (has_several_routes()) return {};
+    if (has_exact_counts_ && other.has_exact_counts_) return find_missing_times(other, is_rtp);
+    const bool lacks_sequence_number = count_packets().lost > other.count_packets().lost &&
+                                       !(losses_ & other.times_).is_empty();
+    return lacks_sequence_number ? losses_ : RangeSet();
   }
 
  private:
@@ -66,7 +71,7 @@ class HopEnd {
     for (const auto& [interface, streams] : records_) {
       Counts sum;
       for (const auto& [start, stream] : streams) {
-        sum.captured += stream->packet_count();
+        sum.captured += stream->packet_count() - stream->duplicate_packet_count();
         sum.lost += stream->lost_packet_count();
       }
       maximum = std::max(maximum, sum);
@@ -74,12 +79,77 @@ class HopEnd {
     return maximum;
   }
 
+  // True if the stream was not on the same interfaces all the time, so that none of them has all packets.
+  bool has_several_routes() const {
+    const TimeRange core = widen_range(get_enclosing_range(times_), -kHopMargin);
+    return std::ranges::any_of(records_, [&](const auto& entry) {
+      const auto& streams = entry.second;
+      return streams.begin()->first > core.start || streams.rbegin()->second->range().end() < core.end;
+    });
+  }
+
   // By interface and direction, and then by start.
   std::map<std::pair<std::string_view, uint32_t>, std::map<Timestamp, const pb::StreamRecord*>> records_;
   RangeSet times_;
   RangeSet losses_;
   bool is_sender_ = false;
+  bool has_exact_counts_ = true;
 };
+
+// Calls `visitor` with each node that sent a stream, its end, each other node's end, and whether it is RTP. A
+// network can lose packets, but it cannot deliver one that was not sent.
+void visit_hops(const Call& call, const auto& visitor) {
+  using StreamKey = std::tuple<std::string_view, std::string_view, std::string_view, uint32_t>;
+  std::map<StreamKey, std::map<std::string, HopEnd>> hops;
+  for (const pb::Record* record : call.get_records(pb::Record::kStream)) {
+    const pb::StreamRecord& stream = record->stream();
+    const StreamKey key = {stream.protocol(), stream.source(), stream.destination(), stream.ssrc()};
+    hops[key][record->node()].add_record(stream);
+  }
+  for (const auto& [key, ends] : hops) {
+    for (const auto& [node, end] : ends) {
+      for (const auto& [other_node, other] : ends) {
+        if (node != other_node && end.is_sender()) visitor(node, end, other, std::get<0>(key) == "rtp");
+      }
+    }
+  }
+}
+
+// Returns each node that lacks a stream entirely in `direction`, with a record of the hop's other end.
+std::multimap<std::string, const pb::StreamRecord*> list_absent_streams(const Call& call, Direction direction) {
+  const auto is_egress = [](const pb::StreamRecord& stream) {
+    return stream.direction() == static_cast<uint32_t>(Direction::kEgress);
+  };
+  const bool is_sender = direction == Direction::kEgress;
+  // It omits the other endpoint, which a NAT between the two nodes can change.
+  const auto get_key = [&](const pb::StreamRecord& stream) {
+    return std::tuple<std::string_view, std::string_view, uint32_t>(
+        stream.protocol(), is_sender ? stream.source() : stream.destination(), stream.ssrc());
+  };
+  const std::vector<const pb::Record*> records = call.get_records(pb::Record::kStream);
+  std::set<std::tuple<std::string_view, std::string_view, uint32_t>> captured_keys;
+  std::set<std::pair<IpAddress, std::string_view>> nodes_by_address;
+  for (const pb::Record* record : records) {
+    const pb::StreamRecord& stream = record->stream();
+    if (is_egress(stream) == is_sender) captured_keys.insert(get_key(stream));
+    const std::string& local_endpoint = is_egress(stream) ? stream.source() : stream.destination();
+    // Withheld packets have a gap, and no stream record.
+    if (!local_endpoint.empty() && !has_withheld_packets(call, record->node()))
+      nodes_by_address.emplace(decode_endpoint(local_endpoint).address, record->node());
+  }
+  std::multimap<std::string, const pb::StreamRecord*> streams;
+  for (const pb::Record* record : records) {
+    const pb::StreamRecord& stream = record->stream();
+    const std::string& remote_endpoint = is_sender ? stream.source() : stream.destination();
+    if (remote_endpoint.empty() || is_egress(stream) == is_sender || captured_keys.contains(get_key(stream)))
+      continue;
+    for (const auto& [address, owner] : nodes_by_address) {
+      if (address == decode_endpoint(remote_endpoint).address && owner != record->node())
+        streams.emplace(owner, &stream);
+    }
+  }
+  return streams;
+}
 
 }  // namespace
 
@@ -104,63 +174,30 @@ RangeSet find_sequence_losses(const pb::StreamRecord& stream) {
 }
 
 RangeSet find_absent_streams(const Call& call, const std::set<std::string>& nodes, Direction direction) {
-  const auto is_egress = [](const pb::StreamRecord& stream) {
-    return stream.direction() == static_cast<uint32_t>(Direction::kEgress);
-  };
-  const bool is_sender = direction == Direction::kEgress;
-  // It omits the other endpoint, which a NAT between the two nodes can change.
-  const auto get_key = [&](const pb::StreamRecord& stream) {
-    return std::tuple<std::string_view, std::string_view, uint32_t>(
-        stream.protocol(), is_sender ? stream.source() : stream.destination(), stream.ssrc());
-  };
-  const std::vector<const pb::Record*> records = call.get_records(pb::Record::kStream);
-  std::set<std::tuple<std::string_view, std::string_view, uint32_t>> captured_keys;
-  std::map<IpAddress, std::string_view> nodes_by_address;
-  for (const pb::Record* record : records) {
-    const pb::StreamRecord& stream = record->stream();
-    if (is_egress(stream) == is_sender) captured_keys.insert(get_key(stream));
-    const std::string& local_endpoint = is_egress(stream) ? stream.source() : stream.destination();
-    // Withheld packets have a gap, and no stream record.
-    if (!local_endpoint.empty() && nodes.contains(record->node()) &&
-        !has_withheld_packets(call, record->node()))
-      nodes_by_address.emplace(decode_endpoint(local_endpoint).address, record->node());
-  }
   RangeSet times;
-  for (const pb::Record* record : records) {
-    const pb::StreamRecord& stream = record->stream();
-    const std::string& remote_endpoint = is_sender ? stream.source() : stream.destination();
-    if (remote_endpoint.empty() || is_egress(stream) == is_sender || captured_keys.contains(get_key(stream)))
-      continue;
-    const auto owner = nodes_by_address.find(decode_endpoint(remote_endpoint).address);
-    if (owner != nodes_by_address.end() && owner->second != record->node())
-      times.add_range(widen_range(from_proto(stream.range()), kHopMargin));
+  for (const auto& [node, stream] : list_absent_streams(call, direction)) {
+    if (nodes.contains(node)) times.add_range(widen_range(from_proto(stream->range()), kHopMargin));
   }
   return times;
 }
 
 RangeSet find_hop_mismatches(const Call& call, const std::set<std::string>& nodes) {
-  using StreamKey = std::tuple<std::string_view, std::string_view, std::string_view, uint32_t>;
-  std::map<StreamKey, std::map<std::string_view, HopEnd>> hops;
-  for (const pb::Record* record : call.get_records(pb::Record::kStream)) {
-    if (!nodes.contains(record->node())) continue;
-    const pb::StreamRecord& stream = record->stream();
-    const StreamKey key = {stream.protocol(), stream.source(), stream.destination(), stream.ssrc()};
-    hops[key][record->node()].add_record(stream);
-  }
-  RangeSet mismatches;
-  for (const auto& [key, ends] : hops) {
-    const bool is_rtp = std::get<0>(key) == "rtp";
-    for (const auto& [node, end] : ends) {
-      for (const auto& [other_node, other] : ends) {
-        // A network can lose packets, but it cannot deliver one that was not sent.
-        if (node == other_node || !end.is_sender()) continue;
-        mismatches.add_ranges(is_rtp ? end.find_missing_times(other)
-                                     : end.find_unsequenced_missing_times(other));
-      }
-    }
-  }
-  mismatches.add_ranges(find_absent_streams(call, nodes, Direction::kEgress));
+  RangeSet mismatches = find_absent_streams(call, nodes, Direction::kEgress);
+  visit_hops(call, [&](const std::string& node, const HopEnd& sender, const HopEnd& other, bool is_rtp) {
+    if (nodes.contains(node)) mismatches.add_ranges(sender.find_missing_times(other, is_rtp));
+  });
   return mismatches;
+}
+
+RangesByNode find_sender_losses(const Call& call) {
+  RangesByNode losses;
+  visit_hops(call, [&](const std::string& node, const HopEnd& sender, const HopEnd& other, bool is_rtp) {
+    losses[node].add_ranges(sender.find_proven_losses(other, is_rtp));
+  });
+  for (const auto& [node, stream] : list_absent_streams(call, Direction::kEgress)) {
+    if (stream->has_exact_count()) losses[node].add_range(widen_range(from_proto(stream->range()), kHopMargin));
+  }
+  return losses;
 }
 
 }  // namespace callcap

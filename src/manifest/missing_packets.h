@@ -7,6 +7,8 @@
 // docs/design/addresses.md.
 namespace callcap {
 
+using RangesByNode = std::map<std::string, RangeSet>;
+
 bool has_withheld_packets(const Call& call, const std::string& node);
 
 // Returns ranges that contain every missing sequence number of `stream`.
@@ -16,7 +18,10 @@ RangeSet find_sequence_losses(const pb::StreamRecord& stream);
 // of the hop captured them.
 RangeSet find_absent_streams(const Call& call, const std::set<std::string>& nodes, Direction direction);
 
-// Returns the times at which the sender of a hop between `nodes` lacks packets that its receiver captured.
+// Returns the times at which one of `nodes` may lack packets that it sent and another node captured.
 RangeSet find_hop_mismatches(const Call& call, const std::set<std::string>& nodes);
+
+// As find_hop_mismatches, for each sender, but only where the records prove it.
+RangesByNode find_sender_losses(const Call& call);
 
 }  // namespace callcap

@@ -26,9 +26,9 @@ RangeSet find_signaling_outages(const NodeOutages& outages, const CoverageTable&
                                                                      : RangeSet();
 }
 
-RangeSet get_gap_ranges(const pb::Manifest& manifest, const std::string& node) {
+RangeSet get_gap_ranges(const google::protobuf::RepeatedPtrField<pb::ManifestGap>& gaps, const std::string& node) {
   RangeSet ranges;
-  for (const pb::ManifestGap& gap : manifest.gaps()) {
+  for (const pb::ManifestGap& gap : gaps) {
     if (gap.node() == node) ranges.add_range(from_proto(gap.range()));
   }
   return ranges;
@@ -48,7 +48,7 @@ std::vector<pb::ManifestGap> find_hiding_outages(const Call& call, const CallEnd
   std::vector<pb::ManifestGap> gaps;
   for (const NodeOutages& outages : all_outages) {
     const RangeSet signaling_outages = find_signaling_outages(outages, coverage);
-    const RangeSet gap_ranges = get_gap_ranges(manifest, outages.node);
+    const RangeSet gap_ranges = get_gap_ranges(manifest.gaps(), outages.node);
     for (const TimeRange& outage : outages.ranges.get_ranges()) {
       const auto overlaps_outage = [&](const RangeSet& times) {
         return !times.get_intersection(outage).is_empty();
@@ -78,7 +78,7 @@ void add_unanswered_queries(const CoverageTable& table, const pb::Manifest& mani
     const RangeSet ranges = find_unanswered_times(history);
     if (ranges.is_empty()) continue;
     append_gaps(
-        gaps, node, ranges.get_intersection(window) - get_gap_ranges(manifest, node), kUnansweredQueryReason,
+        gaps, node, ranges.get_intersection(window) - get_gap_ranges(manifest.gaps(), node), kUnansweredQueryReason,
         fmt::format("{} could not reach a sniffer, and had HEP reports or TURN data of an unknown call",
                     node));
   }
@@ -121,6 +121,16 @@ std::vector<pb::ManifestGap> find_possible_gaps(const Call& call, const CallEnd&
   add_unanswered_queries(coverage, manifest, {call.get_start(), window_end}, gaps);
   std::ranges::stable_sort(gaps, {}, [](const pb::ManifestGap& gap) { return gap.range().start(); });
   return gaps;
+}
+
+void add_other_outages(const Call& call, const CoverageTable& coverage, Timestamp now, pb::Manifest& manifest) {
+  if (manifest.end() != 0)
+    manifest.set_outages_final_at(get_possible_gap_window(call, manifest.end(), now).end + kMaxPublishLag);
+  for (const NodeOutages& outages : list_outages(call, manifest, coverage, now)) {
+    const RangeSet unlisted = outages.ranges - get_gap_ranges(manifest.gaps(), outages.node) -
+                              get_gap_ranges(manifest.possible_gaps(), outages.node);
+    for (pb::ManifestGap& gap : outages.coverage.find_gaps(unlisted)) *manifest.add_other_outages() = std::move(gap);
+  }
 }
 
 }  // namespace callcap

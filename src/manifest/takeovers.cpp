@@ -2,7 +2,6 @@
 
 #include "base/range_algebra.h"
 #include "fragment/fragment.h"
-#include "manifest/missing_packets.h"
 #include "manifest/standby_nodes.h"
 #include "manifest/timeouts.h"
 #include "records/conversions.h"
@@ -184,7 +183,8 @@ RangesByNode find_bypassed_nodes(const Call& call, const CallEnd& end, const Cov
   const std::set<std::string> nodes = call.get_nodes();
   if (!is_published_until(coverage, nodes, call.get_shards(), end.time + kTailDuration)) return {};
   const TimeRange window = {call.get_start(), end.time + kMediaTrailDuration};
-  RangesByNode bypassed;
+  RangesByNode bypassed = find_sender_losses(call);
+  for (auto& [node, ranges] : bypassed) ranges = ranges.get_intersection(window);
   for (const std::string& node : nodes) {
     if (is_bypassed(call, node, {}) && !find_standby_windows(call, end, window).contains(node))
       bypassed[node].add_range(window);

@@ -245,7 +245,7 @@ Task<> CaptureLoop::append_batch(CapturedBatch batch, SharedBytes encoded_batch)
     const uint64_t excess = disk_size - std::min(disk_size, get_log_limit_for_full_storage(disk_space_));
     size_limit = std::min(size_limit, log_.get_size() - std::min(excess, log_.get_size()));
   }
-  log_.remove_files(published_.time, size_limit);
+  log_.remove_files(published_.time, size_limit, context_.name);
   uncommitted_.push_back({writes, context_.loop.get_monotonic_time(), batch.metadata.ring_position(),
                           batch.peer_update_count, std::move(batch.output), !batch.is_buffered});
   if (batch.needs_checkpoint) co_await save_checkpoint();

@@ -88,13 +88,13 @@ Task<> LocalLog::track_writes() {
   }
 }
 
-void LocalLog::remove_files(Timestamp published_time, uint64_t size_limit) {
+void LocalLog::remove_files(Timestamp published_time, uint64_t size_limit, std::string_view node) {
   while (files_.size() > 1) {
     const auto oldest = files_.begin();
     if (get_slice_start(std::next(oldest)->first) > published_time) {
       if (size_ <= size_limit) return;
-      spdlog::error("the capture log exceeds {} bytes: discarding the unpublished file that starts at {}",
-                    size_limit, format_time(get_slice_start(oldest->first)));
+      spdlog::error("the capture log exceeds {} bytes: discarding the unpublished file of {} that starts at {}",
+                    size_limit, node, format_time(get_slice_start(oldest->first)));
     }
     writer_.remove_file(oldest->first);
     size_ -= oldest->second.size;

@@ -35,8 +35,8 @@ class LocalLog {
   void fail_current_file(Status status, SharedBytes content);
   PendingWrite append_batch(SharedBytes batch, bool is_deferrable = false);
   // Removes the files that end at or before `published_time`, and then the oldest files until at most
-  // `size_limit` bytes remain. Keeps the current file.
-  void remove_files(Timestamp published_time, uint64_t size_limit);
+  // `size_limit` bytes remain. Keeps the current file. `node` is for the error message.
+  void remove_files(Timestamp published_time, uint64_t size_limit, std::string_view node);
   // A write that would take get_disk_size() beyond `limit` fails, as on a full disk.
   void set_disk_limit(uint64_t limit) { disk_limit_ = limit; }
 

@@ -172,22 +172,20 @@ Task<> CallHistory::delete_call(SimulatedClient client) {
 
 // Does what a user does with a part that the answer to a deletion has announced.
 Task<Status> CallHistory::delete_remaining_part(Request request, pb::Manifest manifest) {
-  if (!announced_parts_.has_part(manifest) || !is_affected(faults_.get_fault_windows()))
-    co_return make_violation("deleted_call_returned", manifest.id());
+  RemainingPart part{.is_announced = announced_parts_.has_part(manifest),
+                     .has_fault = is_affected(faults_.get_fault_windows()),
+                     .is_overdue = request.start >= get_seal_deadline()};
+  CO_RETURN_IF_ERROR(check_remaining_part(manifest, part, packet_hashes_));
   report_.count_path("remaining part of a deleted call");
-  if (manifest.state() == pb::Manifest::NOT_YET_SEALED) {
-    co_return request.start < get_seal_deadline() ? absl::OkStatus()
-                                                  : make_violation("late_seal", manifest.id());
-  }
+  if (manifest.state() == pb::Manifest::NOT_YET_SEALED) co_return absl::OkStatus();
   if (manifest.state() == pb::Manifest::SEALED) {
     const StatusOr<std::string> dump = co_await request.client.fetch_dump(manifest);
     if (!dump.ok()) co_return check_failure(request, "fetch_failure", dump.status());
-    const auto is_deleted = [&](uint64_t hash) { return std::ranges::binary_search(packet_hashes_, hash); };
-    if (std::ranges::any_of(hash_packets(*dump), is_deleted))
-      co_return make_violation("deleted_call_returned", manifest.id() + " has a deleted packet");
-    if (traffic::check_call(model_, index_, format_manifest_json(manifest), *dump, make_check_options({}))
-            .violations.contains(Violation::kForeignPacket))
-      co_return make_violation("foreign_packet", manifest.id());
+    part.packet_hashes = hash_packets(*dump);
+    part.has_foreign_packet =
+        traffic::check_call(model_, index_, format_manifest_json(manifest), *dump, make_check_options({}))
+            .violations.contains(Violation::kForeignPacket);
+    CO_RETURN_IF_ERROR(check_remaining_part(manifest, part, packet_hashes_));
   }
   const StatusOr<DeletionRemainder> remainder = co_await request.client.delete_call(manifest);
   if (!remainder.ok()) co_return check_failure(request, "deletion_failure", remainder.status());

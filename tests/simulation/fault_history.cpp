@@ -128,14 +128,11 @@ Task<> FaultHistory::monitor_recovery() {
 
 // A capture log that cannot be published discards its oldest files at its budget.
 void FaultHistory::add_full_log_outages() {
-  uint64_t discard_count = 0;
-  for (const auto& [path, count] : report_.get_path_counts())
-    discard_count += path.starts_with("log: the capture log exceeds") ? count : 0;
-  if (std::exchange(log_discard_count_, discard_count) == discard_count || storage_failures_.empty() ||
-      storage_failures_.back().end != kMaxTimestamp)
-    return;
+  const std::set<std::string> nodes = report_.take_discarding_nodes();
+  if (storage_failures_.empty() || storage_failures_.back().end != kMaxTimestamp) return;
   for (const auto& [name, limits] : system_.get_plan().limits) {
-    if (limits.disk_budget > 0) add_outage(name, {failures_.back().start - kMaxPublishLag, kMaxTimestamp});
+    if (limits.disk_budget > 0 && nodes.contains(name))
+      add_outage(name, {failures_.back().start - kMaxPublishLag, kMaxTimestamp});
   }
 }
 

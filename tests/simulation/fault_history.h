@@ -70,7 +70,6 @@ class FaultHistory {
   std::set<std::string> fault_descriptions_;
   bool has_overlap_ = false;  // The present failure has several faults or domains.
   std::vector<TimeRange> failures_;
-  uint64_t log_discard_count_ = 0;  // At the last recovery.
   Timestamp last_fault_end_ = 0;
   bool has_recovery_failed_ = false;
   std::optional<std::string> damaged_domain_;

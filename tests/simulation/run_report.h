@@ -1,7 +1,9 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/status.h"
@@ -21,6 +23,8 @@ class RunReport {
   void count_path(const std::string& name) { ++path_counts_[name]; }
   // Counts a log message, without its numbers, node names and cause.
   void count_message(std::string_view message);
+  // Returns the nodes that have discarded an unpublished file of their capture log since the last call.
+  std::set<std::string> take_discarding_nodes() { return std::exchange(discarding_nodes_, {}); }
 
   // Each starts with its kind and a colon.
   const std::vector<std::string>& get_violations() const { return violations_; }
@@ -29,6 +33,7 @@ class RunReport {
  private:
   std::vector<std::string> violations_;
   std::map<std::string, uint64_t> path_counts_;
+  std::set<std::string> discarding_nodes_;
 };
 
 }  // namespace callcap

@@ -48,6 +48,17 @@ bool may_revise_dump(const pb::Manifest& previous, const pb::Manifest& manifest)
          });
 }
 
+Status check_remaining_part(const pb::Manifest& manifest, const RemainingPart& part,
+                            std::span<const uint64_t> deleted_hashes) {
+  if (!part.is_announced || !part.has_fault) return make_violation("deleted_call_returned", manifest.id());
+  if (manifest.state() == pb::Manifest::NOT_YET_SEALED && part.is_overdue)
+    return make_violation("late_seal", manifest.id());
+  const auto is_deleted = [&](uint64_t hash) { return std::ranges::binary_search(deleted_hashes, hash); };
+  if (std::ranges::any_of(part.packet_hashes, is_deleted))
+    return make_violation("deleted_call_returned", manifest.id() + " has a deleted packet");
+  return part.has_foreign_packet ? make_violation("foreign_packet", manifest.id()) : absl::OkStatus();
+}
+
 pb::Manifest remove_recovery_lag(pb::Manifest manifest, const std::vector<traffic::NodeWindow>& faults) {
   constexpr Duration kMaxRecoveryLag = 20 * kSecond;
   const auto is_recovery_lag = [&](const pb::ManifestGap& gap) {

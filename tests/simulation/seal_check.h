@@ -27,6 +27,19 @@ Status check_revocation(const pb::Manifest& sealed, const pb::Manifest& manifest
 // True if `previous` has a gap, or a possible gap on a node that has more fragments or gaps in `manifest`.
 bool may_revise_dump(const pb::Manifest& previous, const pb::Manifest& manifest);
 
+// The facts about a manifest that a lookup has returned after the deletion of its call.
+struct RemainingPart {
+  bool is_announced = false;  // See AnnouncedParts.
+  bool has_fault = false;     // As in SealContext.
+  bool is_overdue = false;    // The lookup started after the deadline of the call's seal.
+  bool has_foreign_packet = false;
+  std::vector<uint64_t> packet_hashes;
+};
+
+// Returns a `deleted_call_returned`, `late_seal` or `foreign_packet` violation. `deleted_hashes` are sorted.
+Status check_remaining_part(const pb::Manifest& manifest, const RemainingPart& part,
+                            std::span<const uint64_t> deleted_hashes);
+
 // Removes the possible gaps that start shortly after a fault of their node, whose store requests must time
 // out before it publishes again. They then excuse no loss, and are not needless.
 pb::Manifest remove_recovery_lag(pb::Manifest manifest, const std::vector<traffic::NodeWindow>& faults);

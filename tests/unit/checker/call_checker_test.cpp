@@ -230,6 +230,8 @@ TEST_F(CallCheckerTest, PossibleGapExcusesAStandbyMachineOnlyIfItCapturedNothing
   manifest_["end"] = format_time(plan_.end);
   manifest_["possible_gaps"] = std::exchange(manifest_["gaps"], json::array());
   expect_only_violation(kSilentLoss, lost_count);
+  add_gap("gw1", move_time, plan_.end, "address_moved");
+  expect_only_violation(kSilentLoss, lost_count);
   add_gap("relay1", move_time, plan_.end, "address_moved");
   EXPECT_TRUE(check_dump().violations.empty()) << check_dump().format_json();
   options_.outages.back().start += kSecond;

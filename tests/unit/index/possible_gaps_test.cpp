@@ -62,6 +62,32 @@ TEST_F(PossibleGapsTest, NodeThatHasHadOnlyMediaIsNotListed) {
   EXPECT_THAT(list_possible_gap_nodes("call"), IsEmpty());
 }
 
+TEST_F(PossibleGapsTest, OutageOfANodeThatHasHadOnlyMediaIsAnOtherOutage) {
+  get_publisher("relay").publish_record(make_leg("earlier").make_fragment("relay", cluster->get_time()));
+  cluster->run_for(kMinute);
+  cluster->set_node_isolated("relay", true);
+  reject_call("proxy", "call");
+  // The second lookup uses the summary of the first.
+  for (int lookup = 0; lookup < 2; ++lookup) {
+    EXPECT_THAT(find_call("call").other_outages(),
+                ElementsAre(testing::Property(&pb::ManifestGap::node, "relay")));
+  }
+  cluster->set_node_isolated("relay", false);
+  cluster->run_for(kMinute);
+  EXPECT_THAT(find_call("call").other_outages(), IsEmpty());
+}
+
+TEST_F(PossibleGapsTest, NodeThatFailsJustBeforeALookupIsListedFromTheStatedTime) {
+  get_publisher("proxy").publish_record(make_leg("call").make_state("proxy", 0, cluster->get_time()));
+  cluster->run_for(38 * kSecond);
+  cluster->set_node_isolated("relay", true);
+  const Timestamp final_time = find_call("call").outages_final_at();
+  ASSERT_GT(final_time, cluster->get_time());
+  cluster->run_for(final_time - cluster->get_time() + 100 * kMillisecond);
+  EXPECT_THAT(list_possible_gap_nodes("call"), ElementsAre("relay"));
+  EXPECT_THAT(find_call("call").other_outages(), IsEmpty());
+}
+
 TEST_F(PossibleGapsTest, EarlierLookupHidesNoOutageThatFollowsIt) {
   reject_call("proxy", "earlier");
   EXPECT_THAT(list_possible_gap_nodes("earlier"), IsEmpty());

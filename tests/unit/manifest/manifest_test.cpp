@@ -498,6 +498,67 @@ class ShortMoveTest : public ManifestTest {
   }
 };
 
+class HopLossTest : public ShortMoveTest {
+ protected:
+  HopLossTest() { set_coverage("other", {{-1000, 20000}}); }
+
+  pb::StreamRecord& add_exact_stream(const std::string& node, const char* protocol, int packet_count) {
+    pb::StreamRecord& stream = add_stream(node, "relay", protocol, packet_count);
+    stream.set_has_exact_count(true);
+    stream.set_ssrc(9);
+    return stream;
+  }
+
+  std::vector<std::string> list_gaps() const { return describe_gaps(build_single_manifest()); }
+};
+
+TEST_F(HopLossTest, SenderWithFewerPacketsThanItsReceiverHasAGap) {
+  add_exact_stream("gateway", "udp", 6);
+  pb::StreamRecord& sent = add_exact_stream("relay", "udp", 6);
+  EXPECT_THAT(list_gaps(), IsEmpty());
+  sent.set_packet_count(7);
+  EXPECT_THAT(list_gaps(), IsEmpty());
+  sent.set_packet_count(5);
+  EXPECT_THAT(list_gaps(), ElementsAre("relay address_moved 1 30"));
+}
+
+TEST_F(HopLossTest, SenderThatLacksAStreamHasAGap) {
+  add_exact_stream("gateway", "rtcp", 1);
+  EXPECT_THAT(list_gaps(), ElementsAre("relay address_moved 1 30"));
+}
+
+TEST_F(HopLossTest, GapOfAnotherNodeDoesNotExplainTheDifference) {
+  add_exact_stream("gateway", "udp", 6);
+  add_exact_stream("relay", "udp", 5);
+  add_relay_gap(3, 4).set_reason("incomplete_message");
+  EXPECT_THAT(list_gaps(), ElementsAre("relay incomplete_message 3 4"));
+  records.back().set_node("proxy");
+  EXPECT_THAT(list_gaps(), ElementsAre("relay address_moved 1 30", "proxy incomplete_message 3 4"));
+}
+
+TEST_F(HopLossTest, EstimatedCountsProveOnlyAMissingSequenceNumber) {
+  add_exact_stream("gateway", "rtp", 1400).set_has_exact_count(false);
+  pb::StreamRecord& sent = add_exact_stream("relay", "rtp", 1390);
+  EXPECT_THAT(list_gaps(), IsEmpty());
+  sent.set_lost_packet_count(1);
+  EXPECT_THAT(list_gaps(), ElementsAre("relay address_moved 1 30"));
+}
+
+TEST_F(HopLossTest, DuplicateOfTheNetworkGivesNoGap) {
+  add_exact_stream("gateway", "rtp", 1401).set_duplicate_packet_count(1);
+  add_exact_stream("relay", "rtp", 1400);
+  EXPECT_THAT(list_gaps(), IsEmpty());
+}
+
+TEST_F(HopLossTest, SenderThatUsesTwoInterfacesInTurnHasNoGap) {
+  add_exact_stream("gateway", "rtp", 1400);
+  add_exact_stream("relay", "rtp", 1000).set_lost_packet_count(400);
+  pb::StreamRecord& second = add_exact_stream("relay", "rtp", 400);
+  second.set_interface("eth1");
+  *second.mutable_range() = to_proto(TimeRange{get_time(10), get_time(18)});
+  EXPECT_THAT(list_gaps(), IsEmpty());
+}
+
 TEST_F(ShortMoveTest, StreamThatItsSenderLacksEntirelyGivesAPossibleGap) {
   EXPECT_FALSE(has_possible_gap_on_other());
   add_stream("gateway", "relay", "rtcp", 1);
