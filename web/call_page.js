@@ -15,9 +15,11 @@ import {createCallTable, createGapTable} from './tables.js';
 import {createTimeline} from './timeline.js';
 
 /** @param {Manifest} manifest */
-function createOutageNote(manifest) {
+function createDoubtNote(manifest) {
+  const b2buaNodes = [...new Set(manifest.legs.flatMap((leg) => leg.possible_b2bua_nodes))];
   const nodes = [...new Set(manifest.other_outages.map((outage) => outage.node))];
   const text = [
+    b2buaNodes.length > 0 && `If ${b2buaNodes.join(', ')} is a B2BUA, another leg may be a separate call.`,
     nodes.length > 0 && `Other outages, on nodes that are unlikely to have had a part of the call: ${nodes.join(', ')}.`,
     Date.parse(manifest.outages_final_at ?? '') > Date.now() && 'A node that failed in the last 15 s is not yet listed.',
   ].filter(Boolean).join(' ');
@@ -127,7 +129,7 @@ function createMediaCards(actions) {
     !actions.isProvisional && createCard('Timeline', createTimeline(manifest)),
     manifest.gaps.length > 0 && createCard('Capture gaps', createGapTable(manifest.gaps)),
     manifest.possible_gaps.length > 0 && createCard('Possible gaps', createGapTable(manifest.possible_gaps)),
-    createOutageNote(manifest));
+    createDoubtNote(manifest));
 }
 
 /** Returns a function that makes the address name a call by its id, because a later call can reuse the Call-ID. */

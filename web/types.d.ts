@@ -28,6 +28,7 @@ interface Leg {
   final_status: number;
   evidence?: string;
   nodes: string[];
+  possible_b2bua_nodes: string[];
   holds: {start: string; end: string | null}[];
 }
 

@@ -88,7 +88,8 @@ std::string render_gaps(const Json& gaps) {
 
 std::string render_other_outages(const Json& manifest) {
   std::set<std::string> nodes;
-  for (const Json& outage : manifest.value("other_outages", Json::array())) nodes.insert(get_text(outage, "node"));
+  for (const Json& outage : manifest.value("other_outages", Json::array()))
+    nodes.insert(get_text(outage, "node"));
   std::string text;
   if (!nodes.empty())
     text = fmt::format("  {}: unlikely to have had a part of the call\n", fmt::join(nodes, ", "));
@@ -105,6 +106,12 @@ std::string render_legs(const Json& manifest) {
                    get_text(leg, "parent_call_id").empty() ? "originator" : get_text(leg, "evidence")});
   }
   std::string text = table.render_text("  ");
+  for (const Json& leg : manifest.at("legs")) {
+    if (leg.value("possible_b2bua_nodes", Json::array()).empty()) continue;
+    text += fmt::format("  If {} is a B2BUA, another leg may be a separate call\n",
+                        get_text(leg, "possible_b2bua_nodes"));
+    break;
+  }
   for (const Json& call : manifest.at("related_calls")) {
     text += fmt::format("  Related call: {} ({})\n", get_text(call, "call_id"), get_text(call, "evidence"));
   }
@@ -183,7 +190,8 @@ std::string render_call_report(const Json& manifest, const ReportOptions& option
   add_section("Gaps", render_gaps(manifest.at("gaps")));
   if (const Json gaps = manifest.value("possible_gaps", Json::array()); !gaps.empty())
     add_section("Possible gaps", render_gaps(gaps));
-  if (const std::string text = render_other_outages(manifest); !text.empty()) add_section("Other outages", text);
+  if (const std::string text = render_other_outages(manifest); !text.empty())
+    add_section("Other outages", text);
   if (is_sealed) {
     add_section("Findings", render_findings(manifest, options));
   } else {

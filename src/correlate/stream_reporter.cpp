@@ -238,7 +238,8 @@ void StreamReporter::report_range(const Stream& stream, size_t range_index) {
   record.set_protocol(get_protocol_name(stream.key.kind));
   *record.mutable_range() = to_proto(TimeRange{range.start, stream.get_last_packet_time(range_index) + 1});
   record.set_packet_count(packet_count);
-  record.set_has_exact_count(!is_remainder(range) && (is_last || !is_remainder(stream.ranges[range_index + 1])));
+  record.set_has_exact_count(!is_remainder(range) &&
+                             (is_last || !is_remainder(stream.ranges[range_index + 1])));
   record.set_byte_count(counters.byte_count - range.start_counters.byte_count);
   record.set_forwarded_packet_count(
       std::min(packet_count, counters.forwarded_packet_count - range.start_counters.forwarded_packet_count));

@@ -11,6 +11,7 @@
 #include "manifest/deletions.h"
 #include "manifest/kept_call.h"
 #include "manifest/manifest.h"
+#include "manifest/named_parents.h"
 #include "manifest/possible_gaps.h"
 #include "manifest/restored_records.h"
 #include "manifest/timeouts.h"
@@ -68,6 +69,7 @@ std::vector<const pb::Record*> parse_records(const RowSet& legs, google::protobu
   };
   add_records(make_claimed_fragments(records));
   add_records(make_replacement_links(records));
+  add_records(make_named_parent_links(records));
   return records;
 }
 
@@ -85,6 +87,8 @@ Status check_call_rows(const RowSet& legs, const Call& call) {
   for (const pb::Record* record : call.get_records(pb::Record::kLink)) {
     if (requires_other_row(record->link()))
       RETURN_IF_ERROR(check_leg_row(legs, from_proto(record->link().other())));
+    if (record->link().evidence() == kNamedParentEvidence)
+      RETURN_IF_ERROR(legs.failures.check_shards(get_leg_shard(from_proto(record->link().other()))));
   }
   return absl::OkStatus();
 }
@@ -205,8 +209,10 @@ void add_required_writes(const RowSet& legs, const Call& call, RowValueCache& ca
     pb::Row row = make_row(make_leg_key(leg.id), missing_links[leg.id]);
     if (result.is_final()) append_record(*row.mutable_values(), make_seal_record(leg, result));
     // A dump must not depend on the row of a withheld stream, which the deletion of another call can erase.
+    // A read of a named call does not reach the leg that names it.
     for (const pb::Record* record : leg.records) {
-      if (record->fragment().has_withheld_stream()) append_record(*row.mutable_values(), *record);
+      if (record->fragment().has_withheld_stream() || record->link().evidence() == kNamedCallEvidence)
+        append_record(*row.mutable_values(), *record);
     }
     const MergedRow& merged = legs.rows.at(row.key());
     const auto [known, is_first_call] = cache.try_emplace(leg.id);

@@ -272,10 +272,7 @@ class QuorumIndexClient : public IndexClient {
   }
 
   Task<StatusOr<std::vector<EvaluatedCall>>> read_calls_by_call_id(std::string call_id) {
-    const uint64_t hash = hash_call_id(call_id, context_.hash_key);
-    const KeyRange range = {make_leg_key({hash, 0}),
-                            make_leg_key({hash, ~uint64_t{0}}) + std::string(kLegKeySize, '\xff')};
-    RowSet rows = co_await quorum_.read_range(range, get_leg_shard({hash}), kMaxTagCount);
+    RowSet rows = co_await lookup_reader_.read_call_id_rows(hash_call_id(call_id, context_.hash_key));
     CO_RETURN_IF_ERROR(rows.failures.error);
     std::vector<LegId> legs;
     for (const auto& [key, row] : rows.rows) legs.push_back(parse_leg_key(key));

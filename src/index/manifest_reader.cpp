@@ -2,10 +2,12 @@
 
 #include <fmt/format.h>
 
+#include "manifest/named_parents.h"
 #include "manifest/timeouts.h"
 #include "manifest/withheld_packets.h"
 #include "records/conversions.h"
 #include "records/links.h"
+#include "runtime/synchronization.h"
 
 namespace callcap {
 namespace {
@@ -44,15 +46,33 @@ Task<StatusOr<CoverageSnapshot>> ManifestReader::read_coverage(std::set<std::str
                              .outage_summaries = outage_summaries_};
 }
 
+Task<RowSet> ManifestReader::read_call_id_rows(uint64_t call_id_hash) {
+  const KeyRange range = {make_leg_key({call_id_hash, 0}),
+                          make_leg_key({call_id_hash, ~uint64_t{0}}) + std::string(kLegKeySize, '\xff')};
+  co_return co_await quorum_.read_range(range, get_leg_shard({call_id_hash}), kMaxTagCount);
+}
+
 Task<RowSet> ManifestReader::read_linked_legs(std::vector<std::string> keys, std::optional<RowSet> key_rows) {
   RowSet legs;
+  std::set<uint64_t> named_hashes;
   while (!keys.empty() && legs.rows.size() + keys.size() <= kMaxLinkedLegCount) {
     RowSet level = key_rows ? *std::exchange(key_rows, std::nullopt) : co_await quorum_.read_keys(keys);
     legs.failures.add_failures(level.failures);
     legs.retention_horizon = std::max(legs.retention_horizon, level.retention_horizon);
     std::set<std::string> linked_keys;
+    std::vector<Task<RowSet>> parent_reads;
     for (const std::string& key : keys) {
       for (const LegId& leg : list_linked_legs(level.rows[key])) linked_keys.insert(make_leg_key(leg));
+      for (const uint64_t hash :
+           list_unlinked_parents(select_records(level.rows[key].values, {pb::Record::kLink}))) {
+        if (named_hashes.insert(hash).second) parent_reads.push_back(read_call_id_rows(hash));
+      }
+    }
+    if (!parent_reads.empty()) {
+      for (const RowSet& parents : co_await wait_for_all(context_.loop, std::move(parent_reads))) {
+        legs.failures.add_failures(parents.failures);
+        for (const auto& [key, row] : parents.rows) linked_keys.insert(key);
+      }
     }
     legs.rows.merge(level.rows);
     keys.assign(linked_keys.begin(), linked_keys.end());

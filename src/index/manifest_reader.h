@@ -23,6 +23,9 @@ class ManifestReader {
   Task<StatusOr<std::vector<EvaluatedCall>>> read_calls(std::vector<LegId> legs,
                                                         std::optional<RowSet> leg_rows = std::nullopt);
 
+  // Returns the rows of the legs with one Call-ID.
+  Task<RowSet> read_call_id_rows(uint64_t call_id_hash);
+
  private:
   Task<RowSet> read_linked_legs(std::vector<std::string> keys, std::optional<RowSet> key_rows);
   Task<> write_results(std::vector<EvaluatedCall>& calls, const CoverageSnapshot& coverage);

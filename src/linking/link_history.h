@@ -33,6 +33,23 @@ class LinkHistory {
   // True if `host` is known as a B2BUA whose INVITEs can lack a link.
   bool is_unlinking_host(uint64_t host) const { return unlinking_hosts_.find_value(host) != nullptr; }
 
+  // When a host last received an initial INVITE, and last sent one that is linked to no other.
+  struct HostActivity {
+    Timestamp received_time = 0;
+    Timestamp originated_time = 0;
+
+    void serialize(auto& archive) { archive(received_time, originated_time); }
+  };
+
+  HostActivity& update_host_activity(uint64_t host, Timestamp now) {
+    host_activities_.expire_values(now);
+    return host_activities_.refresh_value(host, now);
+  }
+  HostActivity get_host_activity(uint64_t host) const {
+    const HostActivity* activity = host_activities_.find_value(host);
+    return activity ? *activity : HostActivity();
+  }
+
   // Returns true at most once per hour.
   bool admit_warning(Timestamp now) {
     if (now < next_warning_time_) return false;
@@ -40,12 +57,13 @@ class LinkHistory {
     return true;
   }
 
-  void serialize(auto& archive) { archive(first_uses_, unlinking_hosts_); }
+  void serialize(auto& archive) { archive(first_uses_, unlinking_hosts_, host_activities_); }
 
  private:
   // Each use of a constant renews its entry, so unique values are evicted first.
   ExpiringMap<FirstUse> first_uses_{24 * kHour, 16'384};
   ExpiringMap<bool> unlinking_hosts_{24 * kHour, 4096};
+  ExpiringMap<HostActivity> host_activities_{24 * kHour, 65'536};
   Timestamp next_warning_time_ = 0;
 };
 

@@ -400,6 +400,12 @@ Timestamp get_signaling_time(const pb::Record& record) {
   return state.is_unacknowledged() && state.end() == 0 ? state.answered_at() : record.time();
 }
 
+RecordsByLeg group_by_leg(std::span<const pb::Record* const> records) {
+  RecordsByLeg rows;
+  for (const pb::Record* record : records) rows[from_proto(record->leg())].push_back(record);
+  return rows;
+}
+
 std::vector<Call> assemble_calls(std::vector<const pb::Record*> records, Timestamp removal_horizon) {
   std::erase_if(records, [](const pb::Record* record) { return record->has_withheld(); });
   const Deletions deletions(records);

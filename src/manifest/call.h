@@ -85,6 +85,9 @@ Timestamp get_scope_time(const pb::Record& record);
 // The time of the message that caused the LegRecord `record`.
 Timestamp get_signaling_time(const pb::Record& record);
 
+using RecordsByLeg = std::map<LegId, std::vector<const pb::Record*>>;
+RecordsByLeg group_by_leg(std::span<const pb::Record* const> records);
+
 // Groups `records` into calls, in order of start. The result does not depend on order or duplicates.
 // Calls that started before `removal_horizon` may have lost some of their records to expiry.
 std::vector<Call> assemble_calls(std::vector<const pb::Record*> records, Timestamp removal_horizon = 0);

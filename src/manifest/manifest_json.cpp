@@ -84,6 +84,7 @@ Json make_leg_json(const pb::ManifestLeg& leg) {
   json["parent_call_id"] = leg.parent_call_id().empty() ? Json() : Json(leg.parent_call_id());
   json["evidence"] = leg.evidence();
   json["nodes"] = make_array_json(leg.nodes(), std::identity());
+  json["possible_b2bua_nodes"] = make_array_json(leg.possible_b2bua_nodes(), std::identity());
   json["attempts"] = make_array_json(state.attempts(), make_attempt_json);
   json["holds"] = make_array_json(state.holds(), make_hold_json);
   return json;

@@ -168,6 +168,9 @@ pb::ManifestLeg merge_leg(const Call& call, const CallLeg& leg) {
   result.mutable_relay_nodes()->Assign(relay_nodes.begin(), relay_nodes.end());
   for (const pb::Record* record : leg.states) {
     if (is_caller_state(record->leg_state(), state)) result.set_originating_node(record->node());
+    if (record->leg_state().may_have_unlinked_child() ||
+        (!leg.parent && record->leg_state().may_have_unlinked_parent()))
+      result.add_possible_b2bua_nodes(record->node());
   }
   if (leg.parent) {
     *result.mutable_parent() = to_proto(*leg.parent);

@@ -52,8 +52,8 @@ class HopEnd {
   RangeSet find_proven_losses(const HopEnd& other, bool is_rtp) const {
     if (has_several_routes()) return {};
     if (has_exact_counts_ && other.has_exact_counts_) return find_missing_times(other, is_rtp);
-    const bool lacks_sequence_number = count_packets().lost > other.count_packets().lost &&
-                                       !(losses_ & other.times_).is_empty();
+    const bool lacks_sequence_number =
+        count_packets().lost > other.count_packets().lost && !(losses_ & other.times_).is_empty();
     return lacks_sequence_number ? losses_ : RangeSet();
   }
 
@@ -116,7 +116,8 @@ void visit_hops(const Call& call, const auto& visitor) {
 }
 
 // Returns each node that lacks a stream entirely in `direction`, with a record of the hop's other end.
-std::multimap<std::string, const pb::StreamRecord*> list_absent_streams(const Call& call, Direction direction) {
+std::multimap<std::string, const pb::StreamRecord*> list_absent_streams(const Call& call,
+                                                                        Direction direction) {
   const auto is_egress = [](const pb::StreamRecord& stream) {
     return stream.direction() == static_cast<uint32_t>(Direction::kEgress);
   };
@@ -195,7 +196,8 @@ RangesByNode find_sender_losses(const Call& call) {
     losses[node].add_ranges(sender.find_proven_losses(other, is_rtp));
   });
   for (const auto& [node, stream] : list_absent_streams(call, Direction::kEgress)) {
-    if (stream->has_exact_count()) losses[node].add_range(widen_range(from_proto(stream->range()), kHopMargin));
+    if (stream->has_exact_count())
+      losses[node].add_range(widen_range(from_proto(stream->range()), kHopMargin));
   }
   return losses;
 }

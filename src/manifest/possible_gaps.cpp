@@ -26,7 +26,8 @@ RangeSet find_signaling_outages(const NodeOutages& outages, const CoverageTable&
                                                                      : RangeSet();
 }
 
-RangeSet get_gap_ranges(const google::protobuf::RepeatedPtrField<pb::ManifestGap>& gaps, const std::string& node) {
+RangeSet get_gap_ranges(const google::protobuf::RepeatedPtrField<pb::ManifestGap>& gaps,
+                        const std::string& node) {
   RangeSet ranges;
   for (const pb::ManifestGap& gap : gaps) {
     if (gap.node() == node) ranges.add_range(from_proto(gap.range()));
@@ -78,7 +79,8 @@ void add_unanswered_queries(const CoverageTable& table, const pb::Manifest& mani
     const RangeSet ranges = find_unanswered_times(history);
     if (ranges.is_empty()) continue;
     append_gaps(
-        gaps, node, ranges.get_intersection(window) - get_gap_ranges(manifest.gaps(), node), kUnansweredQueryReason,
+        gaps, node, ranges.get_intersection(window) - get_gap_ranges(manifest.gaps(), node),
+        kUnansweredQueryReason,
         fmt::format("{} could not reach a sniffer, and had HEP reports or TURN data of an unknown call",
                     node));
   }
@@ -123,13 +125,15 @@ std::vector<pb::ManifestGap> find_possible_gaps(const Call& call, const CallEnd&
   return gaps;
 }
 
-void add_other_outages(const Call& call, const CoverageTable& coverage, Timestamp now, pb::Manifest& manifest) {
+void add_other_outages(const Call& call, const CoverageTable& coverage, Timestamp now,
+                       pb::Manifest& manifest) {
   if (manifest.end() != 0)
     manifest.set_outages_final_at(get_possible_gap_window(call, manifest.end(), now).end + kMaxPublishLag);
   for (const NodeOutages& outages : list_outages(call, manifest, coverage, now)) {
     const RangeSet unlisted = outages.ranges - get_gap_ranges(manifest.gaps(), outages.node) -
                               get_gap_ranges(manifest.possible_gaps(), outages.node);
-    for (pb::ManifestGap& gap : outages.coverage.find_gaps(unlisted)) *manifest.add_other_outages() = std::move(gap);
+    for (pb::ManifestGap& gap : outages.coverage.find_gaps(unlisted))
+      *manifest.add_other_outages() = std::move(gap);
   }
 }
 

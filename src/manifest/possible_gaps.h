@@ -24,6 +24,7 @@ std::vector<pb::ManifestGap> find_possible_gaps(const Call& call, const CallEnd&
                                                 Timestamp now);
 
 // Sets the `other_outages` and `outages_final_at` of `manifest`, which has its possible gaps.
-void add_other_outages(const Call& call, const CoverageTable& coverage, Timestamp now, pb::Manifest& manifest);
+void add_other_outages(const Call& call, const CoverageTable& coverage, Timestamp now,
+                       pb::Manifest& manifest);
 
 }  // namespace callcap

@@ -10,7 +10,8 @@ namespace callcap {
 // not capturing or had released an address, or the call lacks packets.
 RangeSet find_possible_move_times(const Call& call, const CallEnd& end, const CoverageTable& coverage);
 
-// Returns the times at which a node of the call lacks packets that another captured on their way from or to its address. Empty until all its nodes have published the whole call.
+// Returns the times at which a node of the call lacks packets that another captured on their way from or to
+// its address. Empty until all its nodes have published the whole call.
 RangesByNode find_bypassed_nodes(const Call& call, const CallEnd& end, const CoverageTable& coverage);
 
 // Returns the times at which each node reported unattributed media that can be the call's.

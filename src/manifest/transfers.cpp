@@ -66,8 +66,7 @@ bool is_refer_matched(const Call& call, const CallLeg& leg, const pb::Record& re
 std::vector<pb::Record> make_replacement_links(RecordSpan records) {
   const auto is_header = [](const pb::Record* record) { return is_replaces_header(record->link()); };
   if (std::ranges::none_of(records, is_header)) return {};
-  std::map<LegId, std::vector<const pb::Record*>> rows;
-  for (const pb::Record* record : records) rows[from_proto(record->leg())].push_back(record);
+  RecordsByLeg rows = group_by_leg(records);
   std::vector<pb::Record> links;
   for (const pb::Record* record : records) {
     if (!is_header(record)) continue;

@@ -27,6 +27,10 @@ inline constexpr char kReplacedDialogEvidence[] = "replaced_dialog";
 // The evidence of a RELATED link to the leg of a REFER, in the row of the dialog that the new leg would
 // replace.
 inline constexpr char kReferEvidence[] = "refer";
+// The evidence of a RELATED link for an INVITE that names a parent which the node does not know. Its `other`
+// has no tag. The index relates the leg to those with that Call-ID, by links with the second evidence.
+inline constexpr char kNamedParentEvidence[] = "named_parent";
+inline constexpr char kNamedCallEvidence[] = "named_call_id";
 
 inline bool is_replaces_header(const pb::LinkRecord& link) {
   return link.evidence() == kReplacingLegEvidence || link.evidence() == kReplacedDialogEvidence;
@@ -35,7 +39,7 @@ inline bool is_replaces_header(const pb::LinkRecord& link) {
 // True if `link` is only evidence for the index, and no entry of `related_calls`.
 inline bool is_internal_link(const pb::LinkRecord& link) {
   return link.evidence() == kReversedTagsEvidence || link.evidence() == kReferEvidence ||
-         is_replaces_header(link);
+         link.evidence() == kNamedParentEvidence || is_replaces_header(link);
 }
 
 // False if `link` only lists another call.

@@ -8,6 +8,7 @@
 #include "records/receipts.h"
 #include "signaling/encrypted_dialog.h"
 #include "signaling/leg_history.h"
+#include "signaling/link_gaps.h"
 #include "signaling/missing_copies.h"
 #include "signaling/questions.h"
 
@@ -66,6 +67,7 @@ void write_state(const TrackerState& state, const Leg& leg, pb::LegRecord& recor
   record.set_is_start_missed(leg.is_start_missed);
   publish_identifiers(state, leg, record);
   record.set_is_originated(leg.is_originated);
+  set_link_doubts(state, leg, record);
   record.set_is_from_relay(is_relay_node(leg));
   record.set_conversation_end(leg.get_conversation_end());
   for (const Attempt& attempt : leg.get_attempts()) {

@@ -129,6 +129,7 @@ void discard_outlived_candidates(TrackerState& state, Leg& leg) {
 
 void report_parentless_leg(TrackerState& state, Leg& leg, const Hop& hop) {
   report_parent_on_previous_owner(state, leg, hop);
+  state.link_history.update_host_activity(hop.source.host, state.now).originated_time = state.now;
   // A tapped hop can come from any caller, of which the option says nothing.
   if (!state.options.linking.link_headers.empty() && !leg.has_link_gap &&
       (!hop.is_tapped ||
@@ -137,10 +138,23 @@ void report_parentless_leg(TrackerState& state, Leg& leg, const Hop& hop) {
 }
 
 void add_possible_parent(TrackerState& state, Leg& leg, const Hop& hop) {
+  state.link_history.update_host_activity(hop.destination.host, state.now).received_time = state.now;
   LegIndex& index = state.legs.get_link_index();
   for (const uint64_t key : make_number_keys(state, leg, hop.destination.host)) index.add_key(leg, key);
   if (hop.is_tapped && !state.options.linking.link_headers.empty())
     index.add_key(leg, make_receiver_key(state, hop.destination.host));
+}
+
+void set_link_doubts(const TrackerState& state, const Leg& leg, pb::LegRecord& record) {
+  const auto& attempts = leg.get_attempts();
+  if (attempts.empty() || !state.options.linking.link_headers.empty()) return;
+  const Timestamp received_time = state.link_history.get_host_activity(attempts[0].source_host).received_time;
+  record.set_may_have_unlinked_parent(!leg.is_start_missed && received_time != 0 &&
+                                      received_time + kAnsweredLegTimeout > leg.start);
+  record.set_may_have_unlinked_child(std::ranges::any_of(attempts, [&](const Attempt& attempt) {
+    return state.link_history.get_host_activity(attempt.destination_host).originated_time > attempt.start &&
+           std::ranges::count(attempts, attempt.destination_host, &Attempt::source_host) == 0;
+  }));
 }
 
 void warn_about_link_gap(TrackerState& state, Leg& leg) {

@@ -19,6 +19,8 @@ void discard_outlived_candidates(TrackerState& state, Leg& leg);
 void report_parentless_leg(TrackerState& state, Leg& leg, const Hop& hop);
 // Handles an initial INVITE of `leg` that the destination of `hop` receives.
 void add_possible_parent(TrackerState& state, Leg& leg, const Hop& hop);
+// Sets LegRecord.may_have_unlinked_parent and may_have_unlinked_child.
+void set_link_doubts(const TrackerState& state, const Leg& leg, pb::LegRecord& record);
 // Logs a warning if `leg`, which has ended, keeps its gap.
 void warn_about_link_gap(TrackerState& state, Leg& leg);
 

@@ -223,6 +223,14 @@ void add_parentless_leg(TrackerState& state, Leg& leg, const SipEvent& event, co
   report_parentless_leg(state, leg, event.hop);
 }
 
+// No sniffer may find the parent, as after its removal or a long partition.
+void publish_named_parents(TrackerState& state, const Leg& leg, const InviteKeys& keys) {
+  for (const LinkKey& key : keys.parent_keys) {
+    if (key.call_id_hash != 0 && key.call_id_hash != leg.id.call_id_hash && !key.is_placeholder)
+      publish_internal_link(state, leg.id, {key.call_id_hash}, kNamedParentEvidence);
+  }
+}
+
 void link_new_leg(TrackerState& state, Leg& leg, const SipEvent& event, const InviteKeys& keys) {
   // The call that it continues decides the admission, also if only another node knows that call.
   leg.is_refusable &= keys.replaced_dialog.empty();
@@ -248,6 +256,8 @@ void link_new_leg(TrackerState& state, Leg& leg, const SipEvent& event, const In
   }
   if (event.hop.is_sent_locally() && leg.parents.empty()) add_parentless_leg(state, leg, event, keys);
   if (keys.replaced_dialog.empty()) link_returned_leg(state, leg, event, keys);
+  if (leg.ancestry.depth == 0 && leg.admission != Admission::kShed && !event.hop.source.is_other_node())
+    publish_named_parents(state, leg, keys);
   if (const Leg* joined = find_named_dialog(state, keys.related_dialog))
     relate_legs(state, leg, *joined, "conference");
   for (const Leg* referrer : state.legs.get_link_index().find_legs(

@@ -93,8 +93,9 @@ void LocalLog::remove_files(Timestamp published_time, uint64_t size_limit, std::
     const auto oldest = files_.begin();
     if (get_slice_start(std::next(oldest)->first) > published_time) {
       if (size_ <= size_limit) return;
-      spdlog::error("the capture log exceeds {} bytes: discarding the unpublished file of {} that starts at {}",
-                    size_limit, node, format_time(get_slice_start(oldest->first)));
+      spdlog::error(
+          "the capture log exceeds {} bytes: discarding the unpublished file of {} that starts at {}",
+          size_limit, node, format_time(get_slice_start(oldest->first)));
     }
     writer_.remove_file(oldest->first);
     size_ -= oldest->second.size;

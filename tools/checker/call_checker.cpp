@@ -438,7 +438,8 @@ class CallChecker {
     const Microseconds time = start_time_ + observation.time;
     return std::ranges::any_of(options_.standby_windows, [&](const NodeWindow& move) {
       const auto overlaps_move = [&](const ReportedGap& gap) {
-        return gap.window.node.starts_with(move.node) && gap.window.start <= move.end && move.start <= gap.window.end;
+        return gap.window.node.starts_with(move.node) && gap.window.start <= move.end &&
+               move.start <= gap.window.end;
       };
       return move.node == node && move.start <= time && time <= move.end &&
              move.end - move.start > kMaxUnnoticedMove && std::ranges::none_of(gaps_, overlaps_move);

@@ -18,13 +18,15 @@ class QuestionTakeoverTest : public NodeFixture {
     cluster->run_for(kMinute);
   }
 
-  void start_transfer(const std::string& isolated_node) {
+  void start_transfer(const std::string& isolated_node,
+                      const std::string& header = "Replaces: call;from-tag=from-call;to-tag=callee",
+                      const std::string& call_id = "call") {
     cluster->set_node_isolated(isolated_node, true);
-    send_call("call", 5 * kSecond);
+    send_call(call_id, 5 * kSecond);
     cluster->run_for(3 * kSecond);
     const Endpoint source = make_endpoint("198.18.9.8", 5060);
     std::string invite = make_sip_message("transfer", SipStep::kInvite, {source.address, 10002});
-    invite.insert(invite.find("CSeq"), "Replaces: call;from-tag=from-call;to-tag=callee\r\n");
+    invite.insert(invite.find("CSeq"), header + "\r\n");
     rings["proxy"].packets.emplace(
         cluster->get_time() + 100 * kMillisecond,
         ScheduledPacket{make_udp_frame(source, make_endpoint("198.18.0.2", 5060), as_bytes(invite)),
@@ -127,6 +129,26 @@ TEST_F(QuestionTakeoverTest, CallHasAGapOnAllNodesUntilAnUnreachableNodeShowsTha
   cluster->set_node_isolated("proxy", false);
   cluster->run_for(kMinute);
   expect_complete_call("call");
+}
+
+TEST_F(QuestionTakeoverTest, LegThatNamesTheCallOfADestroyedNodeIsRelatedToIt) {
+  start_transfer("proxy", "X-CID: a81f03c2d9e4", "a81f03c2d9e4");
+  cluster->run_for(15 * kSecond);
+  get_node("gateway").lose_power();
+  cluster->set_node_isolated("proxy", false);
+  cluster->run_for(2 * kMinute);
+  // In this order, because a lookup of the new leg would itself write the link.
+  for (const auto& [call_id, other] :
+       {std::pair("a81f03c2d9e4", "transfer"), std::pair("transfer", "a81f03c2d9e4")}) {
+    EXPECT_THAT(find_calls(call_id).at(0).related_calls(),
+                ::testing::ElementsAre(::testing::Property(&pb::LinkRecord::other_call_id, other)));
+  }
+}
+
+TEST_F(QuestionTakeoverTest, LegThatNamesACallOutsideTheClusterHasNoRelatedCall) {
+  start_transfer("idle2", "X-CID: a81f03c2d9e4");
+  cluster->run_for(2 * kMinute);
+  EXPECT_THAT(find_calls("transfer").at(0).related_calls(), ::testing::IsEmpty());
 }
 
 TEST_F(QuestionTakeoverTest, OnlyAStoreNodeSendsForTheDirectoryAndItSendsForNoSniffer) {
