@@ -9,6 +9,7 @@ from test_real_stack import run_split
 from test_split_cases import assert_dumps_match_labels
 
 INCOMING, OUTGOING = (CALLER, SERVER), (SERVER, CALLEE)
+EXPECTED_FAILURE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
 
 def send_rejected_leg(capture: LabelledCapture, call: str, hosts: tuple[str, str], start: float, end: float,
@@ -159,3 +160,54 @@ def test_leg_without_a_parent_has_a_gap_on_a_node_with_a_declared_header(tmp_pat
     incoming, outgoing = list_manifests(capture, tmp_path, "--link-header", "X-Correlation-ID")
     assert incoming["gaps"] == []
     assert ["link-header" in gap["message"] for gap in outgoing["gaps"]] == [True]
+
+
+@pytest.mark.parametrize("start", [0.01, 3])
+def test_legs_without_any_link_name_their_node_as_a_possible_b2bua(start: float, tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    send_rejected_leg(capture, "before", OUTGOING, -20, -19, from_number="1", to_number="2")
+    send_rejected_leg(capture, "a", INCOMING, 0, 10)
+    send_rejected_leg(capture, "a", OUTGOING, start, 7, from_number="13035550199", to_number="2001")
+    send_rejected_leg(capture, "after", INCOMING, 20, 21)
+    manifests = list_manifests(capture, tmp_path)
+    assert [len(manifest["legs"][0]["possible_b2bua_nodes"]) for manifest in manifests] == [0, 1, 1, 0]
+
+
+def test_linked_legs_name_no_possible_b2bua(tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    send_rejected_leg(capture, "a", INCOMING, 0, 10, call_id="a-id")
+    send_rejected_leg(capture, "a", OUTGOING, 3, 7, call_id="a-id-b2b_1")
+    [manifest] = list_manifests(capture, tmp_path)
+    assert [leg["possible_b2bua_nodes"] for leg in manifest["legs"]] == [[], []]
+
+
+@EXPECTED_FAILURE
+def test_unrelated_calls_with_a_constant_and_both_numbers_are_separate(tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    for call, hosts, start, end in ("a", INCOMING, 0, 10), ("b", OUTGOING, 3, 7):
+        send_rejected_leg(capture, call, hosts, start, end, **IDENTIFIERS["guid"])
+    assert len(list_manifests(capture, tmp_path)) == 2
+
+
+@EXPECTED_FAILURE
+def test_first_calls_with_a_constant_in_a_declared_header_are_separate(tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    send_coinciding_calls(capture, "guid")
+    assert len(list_manifests(capture, tmp_path, "--link-header", HEADERS["guid"])) == 2
+
+
+@EXPECTED_FAILURE
+def test_gateway_that_is_tested_in_both_directions_has_no_gap(tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    for call, hosts, start, end in ("a", INCOMING, 0, 10), ("b", OUTGOING, 3, 7):
+        send_rejected_leg(capture, call, hosts, start, end)
+    assert [manifest["gaps"] for manifest in list_manifests(capture, tmp_path)] == [[], []]
+
+
+@EXPECTED_FAILURE
+def test_late_click_to_dial_failover_names_its_first_leg(tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    send_rejected_leg(capture, "a", OUTGOING, 0, 1, call_id="a81f03c2d9e4")
+    send_rejected_leg(capture, "a", OUTGOING, 100, 101, invite_headers="X-CID: a81f03c2d9e4\r\n")
+    manifest = list_manifests(capture, tmp_path)[-1]
+    assert len(manifest["legs"]) + len(manifest["related_calls"]) == 2
