@@ -210,13 +210,17 @@ Decision decide_owner(const RangeEvidence& evidence) {
   const auto explains_range = [&](uint32_t index) {
     return eliminates_unknown_call(evidence, evidence.candidates[index].facts);
   };
-  if (std::ranges::none_of(decision.remaining_indexes, explains_range)) return decision;
+  const auto owner_index = std::ranges::find_if(decision.remaining_indexes, explains_range);
+  if (owner_index == decision.remaining_indexes.end()) return decision;
   decision.fallback_indexes.clear();
-  if (decision.remaining_indexes.size() > 1) return decision;
-  const Candidate& owner = evidence.candidates[decision.remaining_indexes.front()];
+  const Candidate& owner = evidence.candidates[*owner_index];
+  // Shed calls have no dumps, and the legs of one that was refused early are not linked.
+  const auto is_rival = [&](uint32_t index) {
+    return index != *owner_index && !(owner.is_shed && evidence.candidates[index].is_shed);
+  };
+  if (std::ranges::any_of(decision.remaining_indexes, is_rival)) return decision;
   for (uint32_t index = 0; index < evidence.candidates.size(); ++index) {
-    const Candidate& other = evidence.candidates[index];
-    if (&other != &owner && !is_disproved(evidence.source, owner.facts, other.facts))
+    if (is_rival(index) && !is_disproved(evidence.source, owner.facts, evidence.candidates[index].facts))
       decision.fallback_indexes.push_back(index);
   }
   if (decision.fallback_indexes.empty()) decision.owner = ProvenOwner(owner);
