@@ -34,6 +34,15 @@ The gaps and `related_calls` have one key, and a later link voids them.
 **Two executions with equal captures.** A host receives an INVITE, sends one with another number and no common value, and both fail. It is a B2BUA
 in one execution and a gateway in the other. Only `link-header` tells them apart, and it gives the gap only to the sent leg, because nothing names the received one.
 
+Without the option, both legs now name the host in `possible_b2bua_nodes`. It needs two times for each host, and no search for candidates. A gap or a possible gap was rejected,
+because nearly every call of a two-way gateway would have one. So was `related_calls`, which would list all the calls that the gateway has in progress.
+
+## A named parent that no sniffer finds
+
+The parent's node may be destroyed, or have removed the leg before a partition ends or a click-to-dial server tries again. The node of the new leg therefore publishes the hash of the named
+Call-ID. When the index reads that leg, it reads the Call-ID's rows too, and writes a RELATED link to both if the named leg was in progress or had ended within 5 minutes.
+It does not join them, because it lacks the sniffer's evidence against a constant or a reused Call-ID. A leg whose parent is outside the cluster costs one more range read for each evaluation.
+
 ## Cost
 
 Legs that share only an undeclared header and fewer than two numbers are separate calls with gaps, unless media links them. Three recorded cases need

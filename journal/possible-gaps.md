@@ -44,7 +44,22 @@ A review objected that a dump then says "No gaps" although its own records show 
 were printed, three had T.38 and one had unannounced early media. Why their two ends' counts differ was not traced. The revert made the plan 711309 a silent loss, so one half
 came back: a node that saw none of the SIP that was sent to it gets a gap. All six runs pass with that.
 
+The trace later showed the cause. A range that is divided afterwards has estimated counts, and one that was already published is published again in part: a T.38 stream of
+492 packets had records of 491 and 12 at its receiver. So a record now says whether its count is exact, and only two exact counts, a stream that the sender lacks entirely, or a sequence number
+that only the sender lacks give a gap. A sender with another gap, or with a stream on different interfaces in turn, gets none. All six runs pass. A network that duplicates a packet
+without a sequence number gives a needless gap.
+
 The comparison of dialog messages between nodes is deleted, because the outage of any node that can carry SIP is listed without a trace.
+
+## The remaining outages
+
+A relay that is down can get its first SIP, and a node can fail in the 15 s before a lookup. The captures equal those without that part.
+
+| Option | Verdict |
+|---|---|
+| List every outage as a possible gap | It deletes the rules on traffic, but any failed relay is then a possible gap of every call |
+| List each node that has not yet published the window | Every fresh seal would list all nodes |
+| `other_outages`, and the constant time `outages_final_at` | Chosen. The lookup already reads that coverage, and every outage near a call is now in one of three lists |
 
 ## Result
 

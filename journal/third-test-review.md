@@ -26,4 +26,5 @@ By a model that wrote none of them, from the changes under `tests`, `tools/check
 ## What followed
 
 The three checks without `--outage` and the limit on `remove_recovery_lag` were added as proposed, without a further review.
-Still open: the rest of items 4, 5, 7 and 8, falsified records for item 1, and the breadth of `add_full_log_outages`.
+Item 4 was later repaired as proposed, item 1 got falsified records in `remaining_part_test.cpp`, and `add_full_log_outages` counts only the node that discarded a file.
+Still open: the rest of items 5, 7 and 8, and the gap reasons that such an outage explains.

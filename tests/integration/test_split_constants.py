@@ -211,3 +211,11 @@ def test_late_click_to_dial_failover_names_its_first_leg(tmp_path: Path) -> None
     send_rejected_leg(capture, "a", OUTGOING, 100, 101, invite_headers="X-CID: a81f03c2d9e4\r\n")
     manifest = list_manifests(capture, tmp_path)[-1]
     assert len(manifest["legs"]) + len(manifest["related_calls"]) == 2
+
+
+@EXPECTED_FAILURE
+def test_b2bua_that_leaves_no_link_has_one_dump(tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    send_rejected_leg(capture, "a", INCOMING, 0, 10)
+    send_rejected_leg(capture, "a", OUTGOING, 3, 7, from_number="13035550199", to_number="2001")
+    assert len(list_manifests(capture, tmp_path)) == 1

@@ -131,7 +131,7 @@ def test_reinvite_without_its_to_tag_stays_in_its_call(tmp_path):
     capture.assert_dumps(tmp_path)
 
 
-def test_call_that_returns_late_from_another_address_may_be_another_call(tmp_path):
+def make_late_returning_call():
     capture = LabelledCapture()
     first = make_dialog(capture, "first", SERVER, CALLEE)
     second = make_dialog(capture, "second", OTHER_CALLER)
@@ -140,6 +140,17 @@ def test_call_that_returns_late_from_another_address_may_be_another_call(tmp_pat
     capture.send_audio("first", 68, 70, *path)
     for dialog in first, second:
         dialog.send_bye(70.01)
+    return capture
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_call_that_returns_late_from_another_address_has_one_dump(tmp_path):
+    make_late_returning_call().write_case(tmp_path, allow_gaps=True)
+    assert len(split_manifests(tmp_path / "input", tmp_path / "manifests")) == 1
+
+
+def test_call_that_returns_late_from_another_address_may_be_another_call(tmp_path):
+    capture = make_late_returning_call()
     capture.assert_dumps(tmp_path, allow_gaps=True)
     assert_doubt_is_stated(tmp_path)
     manifests = split_manifests(tmp_path / "input", tmp_path / "manifests")

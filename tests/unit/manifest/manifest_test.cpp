@@ -445,7 +445,7 @@ TEST_F(ManifestTest, PacketThatTheSenderOfAHopLacksIsAPossibleGapOfARelayThatIsD
   EXPECT_THAT(describe_possible_gaps(), IsEmpty());
   set_coverage("other", {{-1000, 10}, {20, 29}, {30, 20000}});
   set_traffic("other", pb::Coverage::MEDIA);
-  EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
+  EXPECT_THAT(describe_gaps(build_single_manifest()), ElementsAre("relay address_moved 1 30"));
   EXPECT_THAT(describe_possible_gaps(), ElementsAre("other node_down 10 20", "other node_down 29 30"));
 
   // Without a missing sequence number, only the first or the last packet can be missing.
