@@ -33,6 +33,7 @@ enum class ControlType : uint8_t {
   kDecryptionFailure,
   kSkippedMessage,
   kSelectorFilter,
+  kDiscard,
 };
 
 inline constexpr uint32_t kMaxTrackCount = 1 << 24;

@@ -90,6 +90,7 @@ Task<> CaptureLoop::run_capture() {
   }
   for (Duration previous_busy_time = 0;;) {
     CaptureInput input = prepare_input();
+    input.previous_busy_time = previous_busy_time;
     const pb::BatchMetadata progress = save_progress();
     SharedBytes encoded_batch;
     CaptureResult result = co_await run_in_worker(loop, WorkerPool::kCapture, [&] {
