@@ -46,7 +46,7 @@ came back: a node that saw none of the SIP that was sent to it gets a gap. All s
 
 The trace later showed the cause. A range that is divided afterwards has estimated counts, and one that was already published is published again in part: a T.38 stream of
 492 packets had records of 491 and 12 at its receiver. So a record now says whether its count is exact, and only two exact counts, a stream that the sender lacks entirely, or a sequence number
-that only the sender lacks give a gap. A sender with another gap, or with a stream on different interfaces in turn, gets none. All six runs pass. A network that duplicates a packet
+that only the sender lacks give a gap. A sender with another gap, or whose stream also left another interface or node, gets none: drawn plan 29 showed the last. All six runs pass. A network that duplicates a packet
 without a sequence number gives a needless gap.
 
 The comparison of dialog messages between nodes is deleted, because the outage of any node that can carry SIP is listed without a trace.

@@ -30,6 +30,8 @@ class HopEnd {
   }
 
   bool is_sender() const { return is_sender_; }
+  // The stream's address has moved between nodes that captured it.
+  void mark_several_senders() { has_several_senders_ = true; }
 
   // Returns the times at which this end can lack packets that `other` has.
   RangeSet find_missing_times(const HopEnd& other, bool is_rtp) const {
@@ -50,7 +52,7 @@ class HopEnd {
 
   // As find_missing_times, but empty unless the records prove a loss.
   RangeSet find_proven_losses(const HopEnd& other, bool is_rtp) const {
-    if (has_several_routes()) return {};
+    if (has_several_senders_ || has_several_routes()) return {};
     if (has_exact_counts_ && other.has_exact_counts_) return find_missing_times(other, is_rtp);
     const bool lacks_sequence_number =
         count_packets().lost > other.count_packets().lost && !(losses_ & other.times_).is_empty();
@@ -93,6 +95,7 @@ class HopEnd {
   RangeSet times_;
   RangeSet losses_;
   bool is_sender_ = false;
+  bool has_several_senders_ = false;
   bool has_exact_counts_ = true;
 };
 
@@ -106,7 +109,10 @@ void visit_hops(const Call& call, const auto& visitor) {
     const StreamKey key = {stream.protocol(), stream.source(), stream.destination(), stream.ssrc()};
     hops[key][record->node()].add_record(stream);
   }
-  for (const auto& [key, ends] : hops) {
+  for (auto& [key, ends] : hops) {
+    if (std::ranges::count_if(ends, [](const auto& entry) { return entry.second.is_sender(); }) > 1) {
+      for (auto& [node, end] : ends) end.mark_several_senders();
+    }
     for (const auto& [node, end] : ends) {
       for (const auto& [other_node, other] : ends) {
         if (node != other_node && end.is_sender()) visitor(node, end, other, std::get<0>(key) == "rtp");

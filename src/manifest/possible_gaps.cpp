@@ -128,7 +128,7 @@ void add_unread_tls_gaps(const Call& call, pb::Manifest& manifest) {
   std::vector<pb::ManifestGap> gaps;
   for (const auto& [key, times] : ranges) {
     const auto& [node, message] = key;
-    append_gaps(gaps, node, times - get_gap_ranges(manifest, node),
+    append_gaps(gaps, node, times - get_gap_ranges(manifest.gaps(), node),
                 get_gap_reason_name(GapReason::kEncrypted), message);
   }
   for (pb::ManifestGap& gap : gaps) *manifest.add_possible_gaps() = std::move(gap);

@@ -527,13 +527,13 @@ TEST_F(HopLossTest, SenderThatLacksAStreamHasAGap) {
   EXPECT_THAT(list_gaps(), ElementsAre("relay address_moved 1 30"));
 }
 
-TEST_F(HopLossTest, GapOfAnotherNodeDoesNotExplainTheDifference) {
+TEST_F(HopLossTest, GapOfAnotherNodeAtAnotherTimeDoesNotExplainTheDifference) {
   add_exact_stream("gateway", "udp", 6);
   add_exact_stream("relay", "udp", 5);
-  add_relay_gap(3, 4).set_reason("incomplete_message");
-  EXPECT_THAT(list_gaps(), ElementsAre("relay incomplete_message 3 4"));
+  add_relay_gap(33, 34).set_reason("incomplete_message");
+  EXPECT_THAT(list_gaps(), ElementsAre("relay incomplete_message 33 34"));
   records.back().set_node("proxy");
-  EXPECT_THAT(list_gaps(), ElementsAre("relay address_moved 1 30", "proxy incomplete_message 3 4"));
+  EXPECT_THAT(list_gaps(), ElementsAre("relay address_moved 1 30", "proxy incomplete_message 33 34"));
 }
 
 TEST_F(HopLossTest, EstimatedCountsProveOnlyAMissingSequenceNumber) {
@@ -542,6 +542,14 @@ TEST_F(HopLossTest, EstimatedCountsProveOnlyAMissingSequenceNumber) {
   EXPECT_THAT(list_gaps(), IsEmpty());
   sent.set_lost_packet_count(1);
   EXPECT_THAT(list_gaps(), ElementsAre("relay address_moved 1 30"));
+}
+
+TEST_F(HopLossTest, AddressThatMovesBetweenCapturingNodesGivesNoGap) {
+  add_exact_stream("gateway", "udp", 6);
+  add_exact_stream("relay", "udp", 4);
+  add_exact_stream("relay", "udp", 2);
+  records.back().set_node("other");
+  EXPECT_THAT(list_gaps(), IsEmpty());
 }
 
 TEST_F(HopLossTest, DuplicateOfTheNetworkGivesNoGap) {
