@@ -587,12 +587,17 @@ std::vector<pb::ManifestGap> find_gaps_until(const Call& call, const CallEnd& en
 std::vector<pb::ManifestGap> find_live_gaps(const Call& call, const CallEnd& end,
                                             const CoverageTable& coverage) {
   std::vector<pb::ManifestGap> gaps = find_gaps_until(call, end, coverage, end.time + kTailDuration);
-  // Any other gap can explain why two nodes differ.
-  if (!gaps.empty()) return gaps;
+  const size_t known_count = gaps.size();
   for (const auto& [node, ranges] : find_bypassed_nodes(call, end, coverage)) {
+    // Another node's gap can be that of the address's other owner.
+    const auto explains_loss = [&](const pb::ManifestGap& gap) {
+      return gap.node() == node || !ranges.get_intersection(from_proto(gap.range())).is_empty();
+    };
+    if (std::ranges::any_of(std::span(gaps).first(known_count), explains_loss)) continue;
     append_gaps(gaps, node, ranges, get_gap_reason_name(GapReason::kAddressMoved),
                 fmt::format("{} lacks packets that another node exchanged with its address", node));
   }
+  std::ranges::stable_sort(gaps, {}, [](const pb::ManifestGap& gap) { return gap.range().start(); });
   return gaps;
 }
 
