@@ -271,6 +271,8 @@ bool CandidateInspector::is_hold_confirmed(const BindingMatch& match) const {
     return false;
   const bool is_covered = coverage.covers_binding(binding, hold);
   if (is_covered && start < binding.range.start + kAnswerWindow) return true;
+  // The next call with the LegId can have begun before its first captured message.
+  if (binding.is_inherited && !match.has_both_addresses()) return false;
 
   const MediaActivity activity = find_media_activity(context_, binding);
   if (!is_covered) {
