@@ -365,8 +365,10 @@ class DialogState::Update {
     const Attempt* own = find_dialog_attempt();
     for (Attempt& attempt : state_.attempts_) {
       const bool is_upstream = own && attempt.side < own->side;
-      const bool is_own_dialog =
-          attempt.destination_host == hop_.source.host && attempt.destination_host != hop_.destination.host;
+      // A proxy has no dialog of its own. Its answer to the caller can be in a HEP copy that is late.
+      const bool is_own_dialog = attempt.destination_host == hop_.source.host &&
+                                 attempt.destination_host != hop_.destination.host &&
+                                 (!own || own->side != attempt.side);
       if (is_first_bye && (is_own_dialog || (is_upstream && attempt.side == 0)) && attempt.is_pending() &&
           attempt.deadline == 0 && attempt.has_request && state_.answered_at_ != 0 &&
           event_.loss_end < attempt.start) {
