@@ -10,6 +10,7 @@ import {createQueryForm, createTextFields} from './query_form.js';
 const MAX_LINE_COUNT = 8;
 const MAX_TABLE_ROW_COUNT = 500;
 const MAX_CAUSE_COUNT = 20;
+const WHOLE_TIME_INTERVAL = '3660d';
 
 /** @param {Record<string, number>} counts */
 function sumCounts(counts, pattern = /./) {
@@ -28,29 +29,37 @@ const PLOTS = [
   {title: 'Findings', getValue: (row) => sumCounts(row.findings)},
 ];
 
-/** The plots and the table of one answer. */
+/**
+ * Returns the rows by name and direction, the busiest first.
+ * @param {Statistics} statistics
+ */
+function listSeries({by, rows}) {
+  /** @type {Map<string, Series>} */
+  const seriesByKey = new Map();
+  for (const row of rows) {
+    const key = `${row[by]} ${row.direction}`;
+    if (!seriesByKey.has(key)) seriesByKey.set(key, {name: row[by], direction: row.direction, rows: []});
+    seriesByKey.get(key)?.rows.push(row);
+  }
+  /** @param {Series} series */
+  const countCalls = (series) => series.rows.reduce((sum, row) => sum + Math.max(row.attempt_count, row.rated_count), 0);
+  return [...seriesByKey.values()].sort((left, right) => countCalls(right) - countCalls(left));
+}
+
+/** A table of all peers or nodes, and plots of the busiest. */
 class StatisticsView {
   /**
-   * @param {Statistics} statistics
+   * @param {Series[]} series Of the whole time.
+   * @param {Statistics} statistics By interval, for the first of `series`.
    * @param {URLSearchParams} query
    */
-  constructor(statistics, query) {
+  constructor(series, statistics, query) {
+    this.series = series;
     this.statistics = statistics;
     this.query = query;
     this.interval = 1000 * statistics.interval_seconds;
     this.since = Date.parse(statistics.since);
     this.until = Date.parse(statistics.until);
-    /** @type {Map<string, Series>} */
-    const seriesByKey = new Map();
-    for (const row of statistics.rows) {
-      const name = row[statistics.by];
-      const series = seriesByKey.get(`${name} ${row.direction}`) ?? {name, direction: row.direction, rows: []};
-      seriesByKey.set(`${name} ${row.direction}`, series);
-      series.rows.push(row);
-    }
-    /** @param {Series} series */
-    const countCalls = ({rows}) => rows.reduce((sum, row) => sum + Math.max(row.attempt_count, row.rated_count), 0);
-    this.series = [...seriesByKey.values()].sort((left, right) => countCalls(right) - countCalls(left));
   }
 
   /** @type {(name: string, filter?: object, start?: number, end?: number) => string} */
@@ -60,7 +69,7 @@ class StatisticsView {
   }
 
   createPlots() {
-    const {interval, statistics: {incomplete, rows}} = this;
+    const {interval, statistics: {by, incomplete, rows}} = this;
     const axis = {
       start: Date.parse(rows[0].start),
       end: Math.ceil(this.until / interval) * interval,
@@ -70,9 +79,9 @@ class StatisticsView {
     axis.shadedRanges = incomplete.filter(({end}) => Date.parse(end) > axis.start)
       .map(({start, end}) => [Math.max(axis.start, Date.parse(start)), Date.parse(end)]);
     return PLOTS.map(({title, getValue, bounds, filter}) => createLinePlot(title,
-      this.series.slice(0, MAX_LINE_COUNT).map(({name, direction, rows: seriesRows}, index) => ({
+      this.series.slice(0, MAX_LINE_COUNT).map(({name, direction}, index) => ({
         className: `series${index}`,
-        points: seriesRows.flatMap((row) => {
+        points: rows.filter((row) => row[by] === name && row.direction === direction).flatMap((row) => {
           const [time, value] = [Date.parse(row.start), getValue(row)];
           return value === null ? [] : {
             time,
@@ -120,7 +129,7 @@ class StatisticsView {
     const causes = incomplete.length > 0 && createCard('Incomplete times', createTable(['Start', 'End', 'Reason', 'Details'],
       incomplete.slice(0, MAX_CAUSE_COUNT).map(({start, end, reason, message}) =>
         [formatTime(start), formatTime(end), createBadge(formatName(reason), 'warning'), message])));
-    if (this.series.length === 0) return [createHtml('p', {class: 'card empty'}, 'No calls started in this time.'), causes];
+    if (this.statistics.rows.length === 0) return [createHtml('p', {class: 'card empty'}, 'No calls started in this time.'), causes];
     const table = createTable(
       [by === 'peer' ? 'Peer' : 'Node', 'Direction', '>Attempts', '>Answered', '>Duration', '>Post-dial delay', '>MOS', 'Statuses', 'Findings'],
       this.series.slice(0, MAX_TABLE_ROW_COUNT).map((series, index) => this.makeTableRow(series, index)));
@@ -137,6 +146,22 @@ class StatisticsView {
 }
 
 /**
+ * There can be thousands of peers, so only the busiest are requested by interval.
+ * @param {URLSearchParams} query
+ * @param {string} by
+ */
+async function loadView(query, by) {
+  const parameters = {time_zone: TIME_ZONE, ...Object.fromEntries(query), by};
+  /** @type {(overrides: Record<string, string>) => Promise<Statistics>} */
+  const requestStatistics = (overrides) => requestJson(`stats?${new URLSearchParams({...parameters, ...overrides})}`);
+  const totals = await requestStatistics({interval: WHOLE_TIME_INTERVAL});
+  const series = listSeries(totals);
+  const times = {since: totals.since, until: totals.until, on: ''};
+  const names = series.slice(0, MAX_LINE_COUNT).map(({name}) => name).join();
+  return new StatisticsView(series, await requestStatistics({...times, [by]: names}), query);
+}
+
+/**
  * @param {URLSearchParams} query
  * @param {(hash: string) => void} navigateTo
  */
@@ -147,8 +172,7 @@ export async function renderStatisticsPage(query, navigateTo) {
       createHtml('option', {value, selected: value === by}, value)))),
     createTextFields([['on', 'Day', 'last tuesday'], ['since', 'Or since', '24 hours ago'], ['until', 'Until', 'now'],
       ['interval', 'Interval', '15m']], query));
-  const cards = await requestJson(`stats?${new URLSearchParams({time_zone: TIME_ZONE, ...Object.fromEntries(query), by})}`)
-    .then((statistics) => new StatisticsView(statistics, query).createCards(), createErrorNotice);
+  const cards = await loadView(query, by).then((view) => view.createCards(), createErrorNotice);
   return createHtml('div', {class: 'page'},
     createHtml('h1', {}, query.get(by) ? `Statistics of ${query.get(by)}` : 'Statistics'), form, cards);
 }

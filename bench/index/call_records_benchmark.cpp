@@ -69,10 +69,9 @@ std::string make_rollup_value(uint64_t seed) {
   pb::Figures figures;
   for (const int64_t scale : {1000, 700, 30'000'000, 800, 2'000'000, 700, 30'000, 10})
     figures.add_sums(scale + (seed = hash_integer(seed)) % scale);
-  for (const char* status : {"200", "404", "486", "487", "503"}) figures.add_statuses()->set_name(status);
-  figures.add_findings()->set_name("packet_loss");
-  for (auto* counts : {figures.mutable_statuses(), figures.mutable_findings()}) {
-    for (pb::Figures::Count& entry : *counts) entry.set_count(1 + (seed = hash_integer(seed)) % 200);
+  for (const uint32_t code : {200u, 404u, 486u, 487u, 503u, get_finding_code("packet_loss")}) {
+    figures.add_codes(code);
+    figures.add_code_counts(1 + (seed = hash_integer(seed)) % 200);
   }
   return figures.SerializeAsString();
 }
@@ -110,12 +109,13 @@ class CallRecordsBenchmark : private BenchmarkCluster {
     for (const char* format : {"ndjson", "csv"}) measure_export(client, format);
     for (const char* dimension : {"peer", "node"})
       measure_statistics(client, {{"by", dimension}, {"interval", "1d"}});
-    measure_statistics(client, {{"by", "peer"}, {"interval", "1h"}});
+    measure_statistics(client, {{"by", "peer"}, {"interval", "6h"}});
     measure_statistics(client, {{"by", "peer"}, {"interval", "1h"}, {"peer", get_peer_address(0)}});
   }
 
  private:
-  // The calls are as close as those of one index node, whose shards get a quarter of them.
+  // Stores the calls that one index node gets. Like a running node, it leaves the last minute of them in the
+  // feed.
   void store_calls(KeyValueStore& store) {
     RowTable rows(store, 30 * kDay);
     CallTable calls(
@@ -123,14 +123,21 @@ class CallRecordsBenchmark : private BenchmarkCluster {
     double record_seconds = 0;
     double table_seconds = 0;
     int64_t seal_size = 0;
+    size_t next_shard = 0;
+    uint64_t seed = 0;
     const Timestamp first_start = now_ - kHour - options_.call_count * 5 * kSecond / kBatchCallCount;
     for (int64_t first_index = 0; first_index < options_.call_count; first_index += kBatchCallCount) {
+      const Timestamp seal_time = first_start + first_index * 5 * kSecond / kBatchCallCount + kMinute;
       std::vector<pb::Record> records;
       for (int64_t index = first_index; index < std::min(first_index + kBatchCallCount, options_.call_count);
            ++index) {
-        SyntheticCall call = make_synthetic_call(index, first_start + index * 5 * kSecond / kBatchCallCount);
+        do {
+          ++seed;
+        } while (get_shard(make_synthetic_root(seed, 0).get_id().call_id_hash) >= kNodeShardCount);
+        SyntheticCall call = make_synthetic_call(seed, first_start + index * 5 * kSecond / kBatchCallCount);
         add_attempts(index, call);
-        const EvaluatedCall evaluated = seal_synthetic_call(call, {topology_, call.end + 45 * kSecond});
+        const EvaluatedCall evaluated = seal_synthetic_call(
+            call, {topology_, seal_time});
         const CallSummary summary = make_call_summary(evaluated.manifest);
         record_seconds -= get_seconds(CLOCK_THREAD_CPUTIME_ID);
         CallRecordVersions versions;
@@ -144,6 +151,9 @@ class CallRecordsBenchmark : private BenchmarkCluster {
       table_seconds -= get_seconds(CLOCK_THREAD_CPUTIME_ID);
       for (const pb::Row& row : batch) calls.add_rows(std::array{RowView{row.key(), row.values()}});
       CALLCAP_CHECK(calls.apply_rows().ok());
+      // A replica takes one shard each second.
+      for (int second = 0; second < 5; ++second)
+        CALLCAP_CHECK(calls.roll_up_records(next_shard++ % kShardCount, seal_time - 10 * kSecond).ok());
       table_seconds += get_seconds(CLOCK_THREAD_CPUTIME_ID);
       CALLCAP_CHECK(rows.store_rows(batch, [](const LegId&) { return false; }, now_).ok());
     }
@@ -175,8 +185,8 @@ class CallRecordsBenchmark : private BenchmarkCluster {
             for (const bool is_outbound : {false, true}) {
               if (is_outbound && index >= kSipNodeCount) continue;
               std::string key = make_rollup_key(
-                  shard, series, time,
-                  {0, is_peer ? get_peer_address(index) : fmt::format("node{}", index), is_outbound});
+                  shard, series,
+                  {time, is_peer ? get_peer_address(index) : fmt::format("node{}", index), is_outbound});
               std::string value = make_rollup_value(hash_text(key));
               mutations.push_back({Mutation::Kind::kPut, std::move(key), std::move(value)});
             }

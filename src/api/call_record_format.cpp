@@ -1,7 +1,9 @@
 #include "api/call_record_format.h"
 
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 
+#include <future>
 #include <nlohmann/json.hpp>
 
 #include "base/time_units.h"
@@ -92,25 +94,36 @@ std::string format_csv_cell(const Json& value) {
   return '"' + absl::StrReplaceAll(text, {{"\"", "\"\""}}) + '"';
 }
 
-}  // namespace
+std::string format_csv_line(const Json& cells) {
+  std::string line;
+  for (const Json& value : cells) line.append(format_csv_cell(value)).push_back(',');
+  return line.replace(line.size() - 1, 1, "\r\n");
+}
 
-std::string format_ndjson_records(std::span<const ExportedCall> calls) {
+// This is half of an export's work, so a large page takes several threads.
+std::string format_lines(std::span<const ExportedCall> calls, std::string (*format_line)(const Json&)) {
+  constexpr size_t kMaxSerialCallCount = 1500;
+  if (calls.size() > kMaxSerialCallCount) {
+    auto second_half = std::async(std::launch::async, format_lines, calls.subspan(calls.size() / 2), format_line);
+    std::string text = format_lines(calls.first(calls.size() / 2), format_line);
+    return std::move(text) + second_half.get();
+  }
   std::string text;
-  for (const ExportedCall& call : calls) text.append(format_json(make_record_json(call))).push_back('\n');
+  for (const ExportedCall& call : calls) text += format_line(make_record_json(call));
   return text;
 }
 
+}  // namespace
+
+std::string format_ndjson_records(std::span<const ExportedCall> calls) {
+  return format_lines(calls, [](const Json& record) { return format_json(record) + '\n'; });
+}
+
 std::string format_csv_records(std::span<const ExportedCall> calls) {
-  std::string text;
-  const auto end_line = [&] { text.replace(text.size() - 1, 1, "\r\n"); };
   const Json columns = make_record_json({});
-  for (const auto& column : columns.items()) text.append(column.key()).push_back(',');
-  end_line();
-  for (const ExportedCall& call : calls) {
-    for (const Json& value : make_record_json(call)) text.append(format_csv_cell(value)).push_back(',');
-    end_line();
-  }
-  return text;
+  std::vector<std::string> names;
+  for (const auto& column : columns.items()) names.push_back(column.key());
+  return absl::StrJoin(names, ",") + "\r\n" + format_lines(calls, format_csv_line);
 }
 
 }  // namespace callcap

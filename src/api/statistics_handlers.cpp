@@ -1,5 +1,6 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
@@ -48,6 +49,18 @@ Duration choose_interval(TimeRange range) {
   return kDay;
 }
 
+StatusOr<std::vector<std::string>> parse_names(const std::string& text, bool are_peers) {
+  std::set<std::string> names;
+  for (const auto part : absl::StrSplit(text, absl::ByAnyChar(", "), absl::SkipEmpty())) {
+    const std::string name(part);
+    const std::optional<IpAddress> address = parse_ip_address(name);
+    if (are_peers && !address)
+      return absl::InvalidArgumentError(fmt::format("peer is \"{}\", expected an IP address", name));
+    names.insert(are_peers ? format_ip_address(*address) : escape_invalid_utf8(name));
+  }
+  return std::vector(names.begin(), names.end());
+}
+
 StatusOr<StatisticsQuery> parse_statistics_query(const ApiRequest& request, Timestamp now) {
   const HttpRequest& http = request.http;
   const std::string dimension = http.get_parameter("by");
@@ -56,20 +69,15 @@ StatusOr<StatisticsQuery> parse_statistics_query(const ApiRequest& request, Time
   const bool is_by_peer = dimension == "peer";
   if (const char* other = is_by_peer ? "node" : "peer"; http.parameters.contains(other))
     return absl::InvalidArgumentError(fmt::format("{0} needs by={0}", other));
-  StatisticsQuery query{.dimension = is_by_peer ? Dimension::kPeers : Dimension::kNodes,
-                        .name = escape_invalid_utf8(http.get_parameter(dimension))};
-  if (is_by_peer && !query.name.empty()) {
-    const std::optional<IpAddress> address = parse_ip_address(query.name);
-    if (!address)
-      return absl::InvalidArgumentError(fmt::format("peer is \"{}\", expected an IP address", query.name));
-    query.name = format_ip_address(*address);
-  }
+  StatisticsQuery query{.dimension = is_by_peer ? Dimension::kPeers : Dimension::kNodes};
+  ASSIGN_OR_RETURN(query.names, parse_names(http.get_parameter(dimension), is_by_peer));
   ASSIGN_OR_RETURN(query.interval, parse_interval(http.get_parameter("interval")));
   ASSIGN_OR_RETURN(query.range, request.get_time_range());
   query.range.end = std::min(query.range.end, round_down(now, kMinute) + kMinute);
   if (query.range.start == 0) {
-    const Duration interval = query.interval == 0 ? 15 * kMinute : query.interval;
-    query.range.start = round_down(query.range.end - 1, interval) - (kDefaultIntervalCount - 4) * interval;
+    // Seconds need the call records, of which a day has too many.
+    query.range.start =
+        query.range.end - (query.interval % kMinute == 0 ? kDay : kDefaultIntervalCount * query.interval);
   }
   query.range.start =
       std::max({query.range.start, request.backend.node.get_retention_horizon(), Timestamp{0}});

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/range_algebra.h"
+#include "findings/findings.h"
 #include "findings/media_path_json.h"
 #include "records/conversions.h"
 
@@ -21,9 +22,18 @@ Json make_mean_json(double sum, int64_t count) {
   return count <= 0 ? Json() : Json(std::round(sum / count * 1e4) / 1e4);
 }
 
-Json make_counts_json(const google::protobuf::RepeatedPtrField<pb::Figures::Count>& counts) {
+std::string get_code_name(uint32_t code) {
+  if (code < kFirstFindingCode) return code == 0 ? "none" : std::to_string(code);
+  const auto* kind = std::ranges::find(kFindingKinds, code, get_finding_code);
+  return std::string(kind == std::end(kFindingKinds) ? "unknown" : *kind);
+}
+
+Json make_counts_json(const pb::Figures& figures, bool has_findings) {
   Json json = Json::object();
-  for (const pb::Figures::Count& entry : counts) json[entry.name()] = entry.count();
+  for (int index = 0; index < figures.codes_size(); ++index) {
+    if ((figures.codes(index) >= kFirstFindingCode) == has_findings)
+      json[get_code_name(figures.codes(index))] = figures.code_counts(index);
+  }
   return json;
 }
 
@@ -88,11 +98,11 @@ void add_figures_json(const pb::Figures& figures, Json& json) {
   json["alerted_count"] = get_value(Sum::kAlertedCount);
   json["mean_post_dial_delay_seconds"] =
       make_mean_json(get_value(Sum::kPostDialMilliseconds) / 1e3, get_value(Sum::kAlertedCount));
-  json["statuses"] = make_counts_json(figures.statuses());
+  json["statuses"] = make_counts_json(figures, /*has_findings=*/false);
   json["rated_count"] = get_value(Sum::kRatedCount);
   json["mean_mos"] = make_mean_json(get_value(Sum::kMosTenths) / 10.0, get_value(Sum::kRatedCount));
   json["poor_audio_count"] = get_value(Sum::kPoorAudioCount);
-  json["findings"] = make_counts_json(figures.findings());
+  json["findings"] = make_counts_json(figures, /*has_findings=*/true);
 }
 
 Json make_statistics_json(const StatisticsQuery& query, const Statistics& statistics,

@@ -60,8 +60,8 @@ void add_stats_command(CommandLine& command_line) {
       .add_option("--interval", options->parameters["interval"],
                   "Such as 5m, 1h or 1d (default: fits the range)")
       ->type_name("DURATION");
-  command.add_option("--peer", options->parameters["peer"], "Only this peer")->type_name("IP");
-  command.add_option("--node", options->parameters["node"], "Only this node")->type_name("NAME");
+  command.add_option("--peer", options->parameters["peer"], "Only these peers")->type_name("IP,...");
+  command.add_option("--node", options->parameters["node"], "Only these nodes")->type_name("NAME,...");
   options->add_options(command);
   command.add_flag("--json", options->prints_json, "Print JSON");
   command.footer("Example: callcap stats --by peer --since 6h --interval 15m");

@@ -52,11 +52,10 @@ StatusOr<Cursor> parse_cursor(const std::string& text, TimeRange valid_times) {
 struct RecordRange {
   std::map<std::string, pb::CallRecordVersion> versions;  // By position.
   std::string next_position;                              // Empty if the whole range was read.
+  std::vector<std::string> disputed_positions;  // The replicas differ in them.
 };
 
-// Where the replicas of a call differ, its row decides, because the difference can be a deletion.
-Task<StatusOr<RecordRange>> read_record_range(QuorumClient& quorum, pb::ReadCallRecordsRequest request) {
-  CO_ASSIGN_OR_RETURN(const auto responses, co_await quorum.query_all_shards(kReadCallRecords, request));
+RecordRange merge_responses(const ShardResponses<pb::ReadCallRecordsResponse>& responses) {
   RecordRange range;
   std::array<size_t, kShardCount> replica_counts{};
   std::map<std::string_view, std::vector<std::string_view>> copies;
@@ -69,8 +68,6 @@ Task<StatusOr<RecordRange>> read_record_range(QuorumClient& quorum, pb::ReadCall
     }
   }
   if (!range.next_position.empty()) copies.erase(copies.lower_bound(range.next_position), copies.end());
-  std::vector<std::string> disputed_positions;
-  std::set<std::string> disputed_keys;
   for (const auto& [position, versions] : copies) {
     const LegId leg = decode_record_position(position).leg;
     if (static_cast<size_t>(std::ranges::count(versions, versions[0])) ==
@@ -78,14 +75,23 @@ Task<StatusOr<RecordRange>> read_record_range(QuorumClient& quorum, pb::ReadCall
       range.versions.emplace_hint(range.versions.end(), position,
                                   parse_message<pb::CallRecordVersion>(versions[0]));
     } else {
-      disputed_positions.emplace_back(position);
-      disputed_keys.insert(make_leg_key(leg));
+      range.disputed_positions.emplace_back(position);
     }
   }
+  return range;
+}
+
+// Where the replicas of a call differ, its row decides, because the difference can be a deletion.
+Task<StatusOr<RecordRange>> read_record_range(EventLoop& loop, QuorumClient& quorum, pb::ReadCallRecordsRequest request) {
+  CO_ASSIGN_OR_RETURN(const auto responses, co_await quorum.query_all_shards(kReadCallRecords, request));
+  RecordRange range = co_await run_in_worker(loop, WorkerPool::kQuery, [&] { return merge_responses(responses); });
+  std::set<std::string> disputed_keys;
+  for (const std::string& position : range.disputed_positions)
+    disputed_keys.insert(make_leg_key(decode_record_position(position).leg));
   if (disputed_keys.empty()) co_return range;
   RowSet rows = co_await quorum.read_keys({disputed_keys.begin(), disputed_keys.end()});
   CO_RETURN_IF_ERROR(rows.failures.error);
-  for (const std::string& position : disputed_positions) {
+  for (const std::string& position : range.disputed_positions) {
     const ManifestId id = decode_record_position(position);
     range.versions[position] = list_row_versions(id.leg, rows.rows[make_leg_key(id.leg)].values)[id];
   }
@@ -120,7 +126,7 @@ class PageReader {
         std::max(cursor_.position, encode_key_integer(request_.start_range().start())));
     request_.set_end_position(encode_key_integer(request_.start_range().end()));
     request_.set_fence(cursor_.time);
-    CO_ASSIGN_OR_RETURN(RecordRange range, co_await read_record_range(quorum_, request_));
+    CO_ASSIGN_OR_RETURN(RecordRange range, co_await read_record_range(context_.loop, quorum_, request_));
     for (auto& [position, version] : range.versions) {
       if (version.has_content() && version.written_at() < cursor_.time) add_call(position, version);
     }
@@ -140,7 +146,7 @@ class PageReader {
     // An export that ends looks beyond the fence, to see whether it must wait for recent records.
     request_.set_end_position(encode_key_integer(query_.follows ? fence : end));
     request_.set_fence(fence);
-    CO_ASSIGN_OR_RETURN(RecordRange range, co_await read_record_range(quorum_, request_));
+    CO_ASSIGN_OR_RETURN(RecordRange range, co_await read_record_range(context_.loop, quorum_, request_));
     std::string next_position = encode_key_integer(fence);
     keep_first_bound(next_position, range.next_position);
     page_.has_more = !range.next_position.empty();

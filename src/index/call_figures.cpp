@@ -1,29 +1,33 @@
 #include "index/call_figures.h"
 
+#include "base/hash.h"
 #include "findings/stream_records.h"
 
 namespace callcap {
 namespace {
 
-using Counts = google::protobuf::RepeatedPtrField<pb::Figures::Count>;
-
 void add_sum(Sum sum, int64_t value, pb::Figures& figures) {
+  if (value == 0) return;
   const int index = static_cast<int>(sum);
   auto& sums = *figures.mutable_sums();
+  sums.Reserve(static_cast<int>(Sum::kShedCount) + 1);
   if (sums.size() <= index) sums.Resize(index + 1, 0);
   sums[index] += value;
-  while (!sums.empty() && sums[sums.size() - 1] == 0) sums.RemoveLast();
 }
 
-// `counts` is sorted by name.
-void add_count(const std::string& name, int64_t count, Counts& counts) {
-  const int index = std::ranges::lower_bound(counts, name, {}, &pb::Figures::Count::name) - counts.begin();
-  if (index == counts.size() || counts[index].name() != name) {
-    counts.Add()->set_name(name);
-    std::rotate(counts.pointer_begin() + index, counts.pointer_end() - 1, counts.pointer_end());
+void add_count(uint32_t code, int64_t count, pb::Figures& figures) {
+  auto& codes = *figures.mutable_codes();
+  auto& counts = *figures.mutable_code_counts();
+  const int index = std::ranges::lower_bound(codes, code) - codes.begin();
+  if (index == codes.size() || codes[index] != code) {
+    codes.Add(code);
+    counts.Add(0);
+    std::rotate(codes.begin() + index, codes.end() - 1, codes.end());
+    std::rotate(counts.begin() + index, counts.end() - 1, counts.end());
   }
-  counts[index].set_count(counts[index].count() + count);
-  if (counts[index].count() == 0) counts.DeleteSubrange(index, 1);
+  if ((counts[index] += count) != 0) return;
+  codes.erase(codes.begin() + index);
+  counts.erase(counts.begin() + index);
 }
 
 int64_t round_to_milliseconds(Duration duration) { return (duration + kMillisecond / 2) / kMillisecond; }
@@ -34,12 +38,11 @@ void add_attempt(const pb::CallRecord::Attempt& attempt, pb::Figures& figures) {
   add_sum(Sum::kDurationMilliseconds, round_to_milliseconds(attempt.duration()), figures);
   add_sum(Sum::kAlertedCount, attempt.post_dial_delay() != 0, figures);
   add_sum(Sum::kPostDialMilliseconds, round_to_milliseconds(attempt.post_dial_delay()), figures);
-  add_count(attempt.final_status() == 0 ? "none" : std::to_string(attempt.final_status()), 1,
-            *figures.mutable_statuses());
+  add_count(attempt.final_status(), 1, figures);
 }
 
 void add_quality(const pb::CallRecord::Quality& quality, pb::Figures& figures) {
-  for (const std::string& finding : quality.findings()) add_count(finding, 1, *figures.mutable_findings());
+  for (const std::string& finding : quality.findings()) add_count(get_finding_code(finding), 1, figures);
   if (quality.mos_tenths() == 0) return;
   add_sum(Sum::kRatedCount, 1, figures);
   add_sum(Sum::kMosTenths, quality.mos_tenths(), figures);
@@ -78,18 +81,20 @@ Rollups list_node_figures(const pb::CallRecord& record) {
 
 }  // namespace
 
+uint32_t get_finding_code(std::string_view kind) { return kFirstFindingCode + hash_text(kind) % 1'000'000; }
+
 int64_t get_sum(const pb::Figures& figures, Sum sum) {
   const int index = static_cast<int>(sum);
   return index < figures.sums_size() ? figures.sums(index) : 0;
 }
 
 void add_figures(const pb::Figures& figures, int factor, pb::Figures& total) {
-  for (int index = figures.sums_size() - 1; index >= 0; --index)
-    add_sum(static_cast<Sum>(index), factor * figures.sums(index), total);
-  for (const pb::Figures::Count& entry : figures.statuses())
-    add_count(entry.name(), factor * entry.count(), *total.mutable_statuses());
-  for (const pb::Figures::Count& entry : figures.findings())
-    add_count(entry.name(), factor * entry.count(), *total.mutable_findings());
+  auto& sums = *total.mutable_sums();
+  if (sums.size() < figures.sums_size()) sums.Resize(figures.sums_size(), 0);
+  for (int index = 0; index < figures.sums_size(); ++index) sums[index] += factor * figures.sums(index);
+  while (!sums.empty() && sums[sums.size() - 1] == 0) sums.RemoveLast();
+  for (int index = 0; index < std::min(figures.codes_size(), figures.code_counts_size()); ++index)
+    add_count(figures.codes(index), factor * figures.code_counts(index), total);
 }
 
 Rollups list_call_figures(const pb::CallRecord& record, Dimension dimension) {
@@ -98,8 +103,10 @@ Rollups list_call_figures(const pb::CallRecord& record, Dimension dimension) {
     add_sum(record.is_shed() ? Sum::kShedCount : Sum::kAttemptCount, 1, rollups[{}]);
     return rollups;
   }
-  rollups = dimension == Dimension::kPeers ? list_peer_figures(record) : list_node_figures(record);
-  std::erase_if(rollups, [](const auto& entry) { return entry.second.ByteSizeLong() == 0; });
+  rollups = dimension == Dimension::kPeers || dimension == Dimension::kPeersByEnd ? list_peer_figures(record)
+                                                                                  : list_node_figures(record);
+  std::erase_if(
+      rollups, [](const auto& entry) { return entry.second.sums().empty() && entry.second.codes().empty(); });
   return rollups;
 }
 

@@ -26,6 +26,15 @@ enum class Sum : uint8_t {
 // recent interval of starts lacks its long calls, and so most of its answers.
 enum class Dimension : uint8_t { kCalls, kPeers, kNodes, kPeersByEnd, kNodesByEnd };
 
+inline bool is_by_end(Dimension dimension) { return dimension > Dimension::kNodes; }
+inline Timestamp get_rollup_time(const pb::CallRecordVersion& version, Dimension dimension) {
+  return is_by_end(dimension) ? version.content().end() : version.start();
+}
+
+inline constexpr uint32_t kFirstFindingCode = 1000;
+// It is stored, so it depends only on `kind`.
+uint32_t get_finding_code(std::string_view kind);
+
 // A MOS below this counts in Sum::kPoorAudioCount.
 inline constexpr uint32_t kMinFairMosTenths = 35;
 
@@ -35,6 +44,10 @@ struct RollupKey {
   bool is_outbound = false;
 
   auto operator<=>(const RollupKey&) const = default;
+  template <typename State>
+  friend State AbslHashValue(State state, const RollupKey& key) {
+    return State::combine(std::move(state), key.start, key.name, key.is_outbound);
+  }
 };
 using Rollups = std::map<RollupKey, pb::Figures>;
 
@@ -42,7 +55,7 @@ int64_t get_sum(const pb::Figures& figures, Sum sum);
 // Adds `factor` times `figures`. The result is canonical, so it is empty if all its sums are 0.
 void add_figures(const pb::Figures& figures, int factor, pb::Figures& total);
 
-// Returns the figures of one call in kCalls, kPeers or kNodes, with a start of 0.
+// Returns the figures of one call, with a start of 0.
 Rollups list_call_figures(const pb::CallRecord& record, Dimension dimension);
 
 }  // namespace callcap

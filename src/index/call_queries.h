@@ -29,8 +29,8 @@ struct ExportPage {
 struct StatisticsQuery {
   Dimension dimension = Dimension::kPeers;
   TimeRange range;
-  Duration interval = 0;  // Intervals start at its multiples.
-  std::string name;       // If not empty, only this peer or node.
+  Duration interval = 0;           // Intervals start at its multiples.
+  std::vector<std::string> names;  // If not empty, only these peers or nodes.
 };
 
 struct Statistics {

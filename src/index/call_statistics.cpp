@@ -17,10 +17,9 @@ ShardLayout::NodeShards choose_replicas(const ShardResponses<pb::ReadRollupsResp
   for (size_t shard = 0; shard < kShardCount; ++shard) {
     const auto best = std::ranges::max_element(responses, {}, [&](const auto& answer) {
       const auto& [shards, response] = answer;
-      const bool has_shard =
-          (shards & get_shard_bit(shard)) && response.shard_call_counts_size() == kShardCount;
-      return std::pair(has_shard ? response.shard_call_counts(shard) : -1,
-                       -std::popcount(choice[response.node()]));
+      const auto count = response.shard_call_counts().find(shard);
+      return std::tuple((shards & get_shard_bit(shard)) != 0, count == response.shard_call_counts().end() ? 0 : count->second,
+                        -std::popcount(choice[response.node()]));
     });
     choice[best->second.node()] |= get_shard_bit(shard);
   }
@@ -35,6 +34,11 @@ Task<StatusOr<pb::ReadRollupsResponse>> read_node_rollups(NodeContext& context, 
   if (request.shards() & ~response.state().current_shards())
     co_return absl::UnavailableError(node + " has given up a shard during the request");
   co_return response;
+}
+
+void add_rollups(const google::protobuf::RepeatedPtrField<pb::Rollup>& list, Rollups& rollups) {
+  for (const pb::Rollup& rollup : list)
+    add_figures(rollup.figures(), 1, rollups[{rollup.start(), rollup.name(), rollup.is_outbound()}]);
 }
 
 StatusOr<Statistics> merge_responses(const std::vector<StatusOr<pb::ReadRollupsResponse>>& responses) {
@@ -62,7 +66,7 @@ Task<StatusOr<Statistics>> read_call_statistics(NodeContext& context, QuorumClie
   request.set_dimension(static_cast<uint32_t>(query.dimension));
   *request.mutable_range() = to_proto(query.range);
   request.set_interval(query.interval);
-  request.set_name(query.name);
+  request.mutable_names()->Assign(query.names.begin(), query.names.end());
   for (int attempt_count = 1;; ++attempt_count) {
     request.set_counts_calls_only(true);
     CO_ASSIGN_OR_RETURN(const auto counts, co_await quorum.query_all_shards(kReadRollups, request));

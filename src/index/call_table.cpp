@@ -1,32 +1,12 @@
 #include "index/call_table.h"
 
-#include <absl/container/flat_hash_map.h>
-
-#include "index/rollup_scan.h"
+#include "index/rollup_table.h"
 #include "index/row_table.h"
 #include "index/search_table.h"
 #include "records/conversions.h"
 
 namespace callcap {
 namespace {
-
-using RollupChanges = absl::flat_hash_map<std::string, pb::Figures>;  // By key.
-
-void add_rollup_changes(size_t shard, const pb::CallRecordVersion& version, int factor,
-                        RollupChanges& changes) {
-  if (!version.has_content()) return;
-  for (const auto& [dimension, by_end] :
-       {std::pair(Dimension::kCalls, Dimension::kCalls), std::pair(Dimension::kPeers, Dimension::kPeersByEnd),
-        std::pair(Dimension::kNodes, Dimension::kNodesByEnd)}) {
-    for (const auto& [key, figures] : list_call_figures(version.content(), dimension)) {
-      for (const RollupSeries& series : kRollupSeries) {
-        if (series.dimension != dimension && series.dimension != by_end) continue;
-        const Timestamp time = series.dimension == dimension ? version.start() : version.content().end();
-        add_figures(figures, factor, changes[make_rollup_key(shard, series, time, key)]);
-      }
-    }
-  }
-}
 
 Status read_shard_records(KeyValueStore& store, size_t shard, const pb::ReadCallRecordsRequest& request,
                           pb::ReadCallRecordsResponse& response) {
@@ -60,8 +40,9 @@ Status read_shard_records(KeyValueStore& store, size_t shard, const pb::ReadCall
 }  // namespace
 
 struct CallTable::Update {
-  std::vector<Mutation> mutations;
+  Timestamp rollup_position = 0;
   RollupChanges rollup_changes;
+  std::vector<Mutation> mutations;
   std::vector<KeyRange> erased_ranges;
   std::vector<pb::Record> late_seals;
 };
@@ -84,8 +65,9 @@ void CallTable::add_rows(std::span<const RowView> rows) {
     std::string_view values = get_table(row.key) == Table::kLegs ? row.values : "";
     while (const auto value = take_value(values)) {
       const pb::Record::FactCase fact = read_record_header(*value).fact;
-      if (fact == pb::Record::kSeal || fact == pb::Record::kDeletion)
-        append_value(added_values_[parse_leg_key(row.key)], *value);
+      if (fact != pb::Record::kSeal && fact != pb::Record::kDeletion) continue;
+      const LegId leg = parse_leg_key(row.key);
+      append_value(added_values_[get_shard(leg.call_id_hash)][leg], *value);
     }
   }
 }
@@ -96,32 +78,47 @@ Status CallTable::apply_rows() {
 }
 
 Status CallTable::apply_added_rows() {
-  std::map<LegId, std::string> added_values;
-  {
-    const std::lock_guard lock(queue_mutex_);
-    added_values.swap(added_values_);
+  std::unique_lock lock(queue_mutex_);
+  const auto added_values = std::exchange(added_values_, {});
+  lock.unlock();
+  Status status;
+  for (const auto& [shard, legs] : added_values) {
+    if (status.ok()) status = update_shard(shard, legs);
+    if (status.ok()) continue;
+    lock.lock();
+    for (const auto& [leg, values] : legs) added_values_[shard][leg] += values;
+    lock.unlock();
   }
-  Update update;
-  const auto write_update = [&]() -> Status {
-    for (const auto& [leg, values] : added_values) RETURN_IF_ERROR(update_leg(leg, values, update));
-    for (auto& [key, figures] : update.rollup_changes) {
-      ASSIGN_OR_RETURN(const std::optional<std::string> stored, store_.get_value(key));
-      add_figures(parse_message<pb::Figures>(stored.value_or("")), 1, figures);
-      std::string value = figures.SerializeAsString();
-      update.mutations.push_back(
-          {value.empty() ? Mutation::Kind::kDelete : Mutation::Kind::kPut, key, std::move(value)});
-    }
-    return update.mutations.empty() ? absl::OkStatus() : store_.write_batch(update.mutations);
-  };
-  const Status status = write_update();
+  return status;
+}
+
+Status CallTable::update_shard(size_t shard, const std::map<LegId, std::string>& added_values) {
+  ASSIGN_OR_RETURN(const Timestamp rollup_position, read_rollup_position(store_, shard));
+  Update update{rollup_position, RollupChanges(shard)};
+  for (const auto& [leg, values] : added_values) RETURN_IF_ERROR(update_leg(leg, values, update));
+  RETURN_IF_ERROR(update.rollup_changes.append_mutations(store_, update.mutations));
+  RETURN_IF_ERROR(write_mutations(shard, update.mutations, !update.rollup_changes.is_empty()));
   const std::lock_guard lock(queue_mutex_);
-  if (!status.ok()) {
-    for (const auto& [leg, values] : added_values) added_values_[leg] += values;
-    return status;
-  }
   std::ranges::move(update.erased_ranges, std::back_inserter(erased_ranges_));
   std::ranges::move(update.late_seals, std::back_inserter(late_seals_));
-  return status;
+  return absl::OkStatus();
+}
+
+Status CallTable::write_mutations(size_t shard, const std::vector<Mutation>& mutations,
+                                  bool changes_rollups) {
+  if (mutations.empty()) return absl::OkStatus();
+  std::unique_lock lock(rollup_mutexes_[shard], std::defer_lock);
+  if (changes_rollups) lock.lock();
+  return store_.write_batch(mutations);
+}
+
+StatusOr<bool> CallTable::roll_up_records(size_t shard, Timestamp end) {
+  const std::lock_guard lock(update_mutex_);
+  RETURN_IF_ERROR(apply_added_rows());
+  bool has_more = false;
+  ASSIGN_OR_RETURN(const std::vector<Mutation> mutations, advance_rollups(store_, shard, end, has_more));
+  RETURN_IF_ERROR(write_mutations(shard, mutations, /*changes_rollups=*/true));
+  return has_more;
 }
 
 Status CallTable::update_leg(const LegId& leg, const std::string& added_values, Update& update) {
@@ -150,9 +147,9 @@ Status CallTable::update_call(const ManifestId& id, const pb::CallRecordVersion&
   std::string value = version.has_content() ? version.SerializeAsString() : "";
   ASSIGN_OR_RETURN(const std::optional<std::string> stored, store_.get_value(key));
   if (stored.value_or("") == value) return absl::OkStatus();
-  if (stored)
-    add_rollup_changes(shard, parse_message<pb::CallRecordVersion>(*stored), -1, update.rollup_changes);
-  add_rollup_changes(shard, version, 1, update.rollup_changes);
+  const auto previous = parse_message<pb::CallRecordVersion>(stored.value_or(""));
+  if (previous.written_at() < update.rollup_position) update.rollup_changes.add_record(previous, -1);
+  if (version.written_at() < update.rollup_position) update.rollup_changes.add_record(version, 1);
   if (value.empty()) {
     const KeyRange& range = update.erased_ranges.emplace_back(KeyRange{key, key + '\0'});
     update.mutations.push_back({Mutation::Kind::kDelete, key});
@@ -190,10 +187,14 @@ Status CallTable::remove_expired_calls(Timestamp horizon) {
   return absl::OkStatus();
 }
 
-void CallTable::forget_shards(ShardMask shards) {
-  const std::scoped_lock lock(update_mutex_, queue_mutex_);
-  std::erase_if(added_values_, [&](const auto& entry) { return get_leg_shard(entry.first) & shards; });
-  for (const size_t shard : list_shards(shards)) fences_[shard] = 0;
+Status CallTable::remove_shards(ShardMask shards, const std::function<Status()>& remove_keys) {
+  const std::lock_guard update_lock(update_mutex_);
+  for (const size_t shard : list_shards(shards)) {
+    const std::lock_guard lock(queue_mutex_);
+    added_values_.erase(shard);
+    fences_[shard] = 0;
+  }
+  return remove_keys();
 }
 
 std::vector<KeyRange> CallTable::take_erased_ranges() {
@@ -228,11 +229,13 @@ StatusOr<pb::ReadCallRecordsResponse> CallTable::read_records(const pb::ReadCall
   return response;
 }
 
-StatusOr<pb::ReadRollupsResponse> CallTable::read_rollups(const pb::ReadRollupsRequest& request) {
+Status CallTable::scan_rollups(ShardMask shards, RollupScan& scan) {
   RETURN_IF_ERROR(apply_rows());
-  ASSIGN_OR_RETURN(pb::ReadRollupsResponse response, scan_rollups(store_, request));
-  response.set_first_recorded_time(first_recorded_time_);
-  return response;
+  for (const size_t shard : list_shards(shards)) {
+    const std::shared_lock lock(rollup_mutexes_[shard]);
+    RETURN_IF_ERROR(scan.add_shard(shard));
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace callcap

@@ -1,15 +1,16 @@
 #pragma once
 
 #include <mutex>
+#include <shared_mutex>
 
 #include "index/call_record.h"
-#include "index/call_table_keys.h"
+#include "index/rollup_scan.h"
 
 namespace callcap {
 
 // The call records of a replica in the order of their start, a feed of them in the order of their writing,
-// and rollups. All three follow from the leg rows, and change in one atomic batch. So a call counts once,
-// however often its row is revised, replayed or copied. Methods block and are thread-safe.
+// and rollups. All three follow from the leg rows, and a change of a record is one atomic batch. So a call
+// counts once, however often its row is revised, replayed or copied. Methods block and are thread-safe.
 class CallTable {
  public:
   // Returns the buffered and stored values of a row, without merging them.
@@ -25,8 +26,11 @@ class CallTable {
   // records.
   Status apply_rows();
   Status remove_expired_calls(Timestamp horizon);
-  // RowTable::remove_shard removes their keys.
-  void forget_shards(ShardMask shards);
+  // Adds some of the records that were written before `end` to the rollups. Returns true if more remain.
+  StatusOr<bool> roll_up_records(size_t shard, Timestamp end);
+  // Runs `remove_keys`, which removes the keys of `shards`, while no update is in progress. Forgets their
+  // added rows.
+  Status remove_shards(ShardMask shards, const std::function<Status()>& remove_keys);
   // As in RowTable.
   std::vector<KeyRange> take_erased_ranges();
   bool has_erased_ranges() const;
@@ -34,13 +38,17 @@ class CallTable {
   std::vector<pb::Record> take_late_seals(Timestamp now);
 
   StatusOr<pb::ReadCallRecordsResponse> read_records(const pb::ReadCallRecordsRequest& request);
-  StatusOr<pb::ReadRollupsResponse> read_rollups(const pb::ReadRollupsRequest& request);
+  Status scan_rollups(ShardMask shards, RollupScan& scan);
+  // The calls that were sealed before it have no record.
+  Timestamp get_first_recorded_time() const { return first_recorded_time_; }
 
  private:
   struct Update;
 
   // These require `update_mutex_`.
   Status apply_added_rows();
+  Status update_shard(size_t shard, const std::map<LegId, std::string>& added_values);
+  Status write_mutations(size_t shard, const std::vector<Mutation>& mutations, bool changes_rollups);
   Status update_leg(const LegId& leg, const std::string& added_values, Update& update);
   Status update_call(const ManifestId& id, const pb::CallRecordVersion& version, std::string_view row_values,
                      Update& update);
@@ -52,9 +60,11 @@ class CallTable {
   std::mutex update_mutex_;
   std::array<std::atomic<Timestamp>, kShardCount> fences_{};  // Raised only with `update_mutex_`.
   Timestamp expired_until_ = 0;
+  // A query must see the rollups of a shard, and their position, in one state.
+  std::array<std::shared_mutex, kShardCount> rollup_mutexes_;
 
-  mutable std::mutex queue_mutex_;  // It is never held during I/O.
-  std::map<LegId, std::string> added_values_;
+  mutable std::mutex queue_mutex_;                               // It is never held during I/O.
+  std::map<size_t, std::map<LegId, std::string>> added_values_;  // By shard.
   std::vector<KeyRange> erased_ranges_;
   std::vector<pb::Record> late_seals_;
 };

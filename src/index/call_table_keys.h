@@ -9,6 +9,7 @@ namespace callcap {
 
 inline constexpr char kRecordSeries = 'c';
 inline constexpr char kFeedSeries = 'f';
+inline constexpr char kPositionSeries = 'p';
 
 struct RollupSeries {
   char letter = 0;
@@ -59,10 +60,10 @@ inline std::string make_record_key(const ManifestId& id) {
   return make_series_prefix(get_shard(id.leg.call_id_hash), kRecordSeries) + encode_record_position(id);
 }
 
-inline std::string make_rollup_key(size_t shard, const RollupSeries& series, Timestamp time,
-                                   const RollupKey& key) {
-  return make_series_prefix(shard, series.letter) + encode_key_integer(round_down(time, series.interval)) +
-         (key.is_outbound ? 'o' : 'i') + key.name;
+inline std::string make_rollup_key(size_t shard, const RollupSeries& series, const RollupKey& key) {
+  return make_series_prefix(shard, series.letter) +
+         encode_key_integer(round_down(key.start, series.interval)) + (key.is_outbound ? 'o' : 'i') +
+         key.name;
 }
 
 inline RollupKey parse_rollup_key(std::string_view key) {

@@ -90,6 +90,7 @@ Task<> Replica::open_replica() {
   check_corruption(co_await run_salvage_step());
   co_await record_journal_losses();
   register_query_handlers();
+  context_.loop.spawn_task(roll_up_records());
   context_.loop.spawn_task(scrub_tables());
   context_.loop.spawn_task(detect_pauses());
   context_.loop.spawn_task(maintain_store());
@@ -152,15 +153,33 @@ Task<StatusOr<pb::SearchResponse>> Replica::answer_search(pb::SearchRequest requ
 
 Task<StatusOr<pb::ReadRollupsResponse>> Replica::answer_rollups(pb::ReadRollupsRequest request) {
   if (request.interval() <= 0) co_return absl::InvalidArgumentError("the interval is not positive");
-  std::set<Timestamp> unsealed_intervals;
-  CO_ASSIGN_OR_RETURN(auto response, co_await answer_query(request.epoch(), WorkerPool::kQuery, [&] {
-                        // A call moves from the unsealed legs to the rollups, so this order misses none.
-                        if (!request.counts_calls_only())
-                          unsealed_intervals = rows_.get_unsealed_legs().list_start_intervals(
-                              request.shards(), request.interval());
-                        return rows_.get_call_table().read_rollups(request);
-                      }));
+  constexpr size_t kPartCount = 6;
+  std::array<ShardMask, kPartCount> part_shards{};
+  for (size_t index = 0; const size_t shard : list_shards(request.shards()))
+    part_shards[index++ % kPartCount] |= get_shard_bit(shard);
+  std::vector<RollupScan> scans(kPartCount, RollupScan(store_, request));
+  const ShardMask initial_shards = current_shards_;
+  // A call moves from the unsealed legs to the rollups, so this order misses none.
+  const std::set<Timestamp> unsealed_intervals = co_await run_in_worker(context_.loop, WorkerPool::kQuery, [&] {
+    return request.counts_calls_only() ? std::set<Timestamp>()
+                                       : rows_.get_unsealed_legs().list_start_intervals(request.shards(), request.interval());
+  });
+  const auto scan_part = [&](size_t index) -> Task<Status> {
+    co_return co_await run_in_worker(context_.loop, WorkerPool::kQuery, [&] {
+      return rows_.get_call_table().scan_rollups(part_shards[index], scans[index]);
+    });
+  };
+  std::vector<Task<Status>> parts;
+  while (parts.size() < kPartCount) parts.push_back(scan_part(parts.size()));
+  const std::vector<Status> statuses = co_await wait_for_all(context_.loop, std::move(parts));
+  CO_ASSIGN_OR_RETURN(auto response, co_await answer_query(request.epoch(), WorkerPool::kQuery, [&]() -> StatusOr<pb::ReadRollupsResponse> {
+    for (const Status& status : statuses) RETURN_IF_ERROR(status);
+    for (const RollupScan& scan : std::span(scans).subspan(1)) RETURN_IF_ERROR(scans[0].add_scan(scan));
+    return scans[0].take_response();
+  }));
+  response.mutable_state()->set_current_shards(response.state().current_shards() & initial_shards);
   response.set_node(context_.name);
+  response.set_first_recorded_time(rows_.get_call_table().get_first_recorded_time());
   response.mutable_unsealed_intervals()->Assign(unsealed_intervals.begin(), unsealed_intervals.end());
   for (const TimeRange& range : lost_times_.get_ranges()) *response.add_lost_ranges() = to_proto(range);
   co_return response;
@@ -281,6 +300,22 @@ Task<Status> Replica::run_salvage_step() {
   }
   progress_.set_has_salvaged_rows(true);
   co_return absl::OkStatus();
+}
+
+// Takes one shard each second. A shard that is being copied waits, because its records arrive in no order of
+// time.
+Task<> Replica::roll_up_records() {
+  // A record that arrives later changes the rollups by itself, which costs more.
+  constexpr Duration kRollupDelay = 10 * kSecond;
+  for (size_t shard = 0;; shard = (shard + 1) % kShardCount) {
+    co_await sleep_until_tick(context_, kReplicaTick);
+    const Timestamp end = context_.clock.get_time() - kRollupDelay;
+    for (StatusOr<bool> has_more = true;
+         has_more.value_or(false) && (current_shards_ & get_shard_bit(shard));) {
+      has_more = co_await run_in_worker(context_.loop, WorkerPool::kDisk,
+                                        [&] { return rows_.get_call_table().roll_up_records(shard, end); });
+    }
+  }
 }
 
 Task<> Replica::scrub_tables() {

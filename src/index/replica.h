@@ -86,6 +86,7 @@ class Replica {
   Task<> quarantine_corrupt_tables();
   Task<Status> run_salvage_step();
   Task<> record_journal_losses();
+  Task<> roll_up_records();
   Task<> scrub_tables();
   Timestamp get_next_write_mark() const;
   Task<> commit_batches();

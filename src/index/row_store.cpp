@@ -192,7 +192,8 @@ Status RowStore::trim_journal() {
 
 Status RowStore::quarantine_tables(Timestamp now) {
   salvage_reader_.reset();
-  RETURN_IF_ERROR(store_.quarantine_data());
+  // It keeps the added rows, which may not be in the buffer yet.
+  RETURN_IF_ERROR(calls_.remove_shards(0, [this] { return store_.quarantine_data(); }));
   coverage_cache_.invalidate_all_rows();
   for (const pb::Row& row :
        buffer_.get_rows(make_prefix_range(make_table_prefix(Table::kLegs)), kAllShards, SIZE_MAX))
@@ -259,11 +260,10 @@ Status RowStore::remove_shards(ShardMask shards) {
     buffer_.remove_shards(shards);
     written_shards_ &= ~shards;
   }
-  calls_.forget_shards(shards);
-  for (size_t shard = 0; shard < kShardCount; ++shard) {
-    if (shards & get_shard_bit(shard)) RETURN_IF_ERROR(table_.remove_shard(shard));
-  }
-  return absl::OkStatus();
+  return calls_.remove_shards(shards, [&] {
+    for (const size_t shard : list_shards(shards)) RETURN_IF_ERROR(table_.remove_shard(shard));
+    return absl::OkStatus();
+  });
 }
 
 StatusOr<pb::Row> RowStore::read_row(const std::string& key) const {

@@ -1,4 +1,4 @@
-"""Export, statistics, search and quality against the generator's packets, while an index node fails.
+"""Export, statistics, search and quality against the generator's packets, while nodes fail.
 
 The tests share one cluster, and run in order.
 """
@@ -127,6 +127,7 @@ def cluster(calls, followed_file):
             wait_until(lambda: followed_file.stat().st_size > 0, "the first call is exported")
             cluster.kill_node("index3")
             wait_until(lambda: len(export_records(cluster)) == len(calls), "all calls are sealed")
+            cluster.kill_node("proxy2")
             yield cluster
         finally:
             follower.kill()
@@ -277,12 +278,13 @@ def test_point_of_a_plot_leads_to_its_calls(cluster, browser, tmp_path):
     browser.sign_in(cluster.nodes["index1"].url, cluster.token)
     browser.wait_for_element("nav a", "Statistics").click()
     browser.wait_for_element(".plot")
+    browser.wait_for_element("[name=since]").send_keys("5m")
     browser.wait_for_element("[name=interval]").send_keys("2s\n")
     browser.wait_for_element(".totals footer", "A point is 2 s")
+    browser.save_screenshot(str(tmp_path / "statistics.png"))
     browser.wait_for_element("button", "Download CSV").click()
     rows = list(csv.DictReader(wait_for_file(browser, tmp_path, "calls-*.csv").open()))
     assert {row["id"] for row in rows} == {record["id"] for record in export_records(cluster)}
-    browser.save_screenshot(str(tmp_path / "statistics.png"))
 
     browser.select_elements(".totals .legend")[0].click()
     browser.wait_for_element("h1", "Statistics of")
@@ -349,3 +351,13 @@ def test_deleted_call_leaves_the_export_and_the_statistics(cluster, calls):
     cluster.run_client("delete", call_id)
     assert call_id not in cluster.run_client("export").stdout
     assert count_inbound_attempts() == attempt_count - 1
+
+
+def test_outage_of_a_sniffer_makes_the_time_incomplete(cluster, browser):
+    wait_until(lambda: "proxy2: node_down" in cluster.run_client("stats", "--by", "node").stdout,
+               "the statistics name the outage", 40)
+    rows = read_statistics(cluster, "node", "--interval", "1000d")["rows"]
+    assert rows and all(row["is_incomplete"] for row in rows)
+    browser.sign_in(cluster.nodes["index1"].url + "/#/statistics?by=node", cluster.token)
+    browser.wait_for_element(".card", "proxy2: node_down")
+    assert browser.select_elements(".plot .incomplete")

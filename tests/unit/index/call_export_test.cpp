@@ -146,7 +146,7 @@ TEST_F(CallExportTest, RecordThatReachesAQuorumBehindTheCursorIsWrittenAgain) {
 TEST_F(CallExportTest, DeletedCallIsGoneAtOnceAlsoIfAReplicaMissedTheDeletion) {
   start_with_edge();
   publish_failovers("call", 2);
-  cluster->run_for(kMinute);
+  cluster->run_for(3 * kMinute);
   const pb::Manifest manifest = find_call("call0");
   cluster->set_node_isolated("index1", true);
   ASSERT_TRUE(run_task(get_client().delete_call(manifest)).ok());
@@ -161,7 +161,8 @@ TEST_F(CallExportTest, DeletedCallIsGoneAtOnceAlsoIfAReplicaMissedTheDeletion) {
   cluster->run_for(kMinute);
   for (const char* node : {"index1", "index2", "index3"}) {
     // The feed has only times and hashes.
-    for (const std::string& key : list_keys(node, "r")) EXPECT_EQ(key[2], kFeedSeries) << node;
+    for (const std::string& key : list_keys(node, "r"))
+      EXPECT_THAT(key[2], testing::AnyOf(kFeedSeries, kPositionSeries)) << node;
   }
 }
 
@@ -177,7 +178,8 @@ TEST_F(CallExportTest, RetentionExpiresRecordsAndRefusesAnOldCursor) {
   EXPECT_TRUE(absl::IsInvalidArgument(run_task(get_client().export_calls({.cursor = "other"})).status()));
   cluster->run_for(kHour + 5 * kMinute);
   // The rollups of a day expire with its end.
-  for (const std::string& key : list_keys("index1", "r")) EXPECT_THAT(key[2], testing::AnyOf('A', 'D', 'G'));
+  for (const std::string& key : list_keys("index1", "r"))
+    EXPECT_THAT(key[2], testing::AnyOf('A', 'D', 'G', kPositionSeries));
 }
 
 }  // namespace

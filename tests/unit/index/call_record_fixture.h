@@ -89,7 +89,7 @@ class CallRecordFixture : public IndexFixture {
   }
 
   int64_t count_caller_attempts(StatisticsQuery query = {}) {
-    query.name = kCaller;
+    query.names = {kCaller};
     int64_t count = 0;
     for (const auto& [key, figures] : read_statistics(query).rollups)
       count += get_sum(figures, Sum::kAttemptCount);

@@ -27,8 +27,8 @@ TEST_F(CallStatisticsTest, EachAttemptCountsForItsPeerAndARetryAfterAChallengeDo
               ElementsAre(10, 10, 10'000, 10, 1000));
   const pb::Figures& failures = statistics.rollups[{0, kFirstCarrier, true}];
   EXPECT_THAT(list_sums(failures), ElementsAre(10));
-  EXPECT_EQ(failures.statuses(0).name(), "503");
-  EXPECT_EQ(failures.statuses(0).count(), 10);
+  EXPECT_THAT(failures.codes(), ElementsAre(503));
+  EXPECT_THAT(failures.code_counts(), ElementsAre(10));
 
   Rollups nodes = read_statistics({.dimension = Dimension::kNodes}).rollups;
   EXPECT_EQ(get_sum(nodes[{0, "edge", false}], Sum::kAttemptCount), 10);
@@ -74,7 +74,7 @@ TEST_F(CallStatisticsTest, AnyRangeAndIntervalGiveTheCallsThatStartedInThem) {
       }
       std::map<Timestamp, int64_t> counts;
       for (const auto& [key, figures] :
-           read_statistics({Dimension::kPeers, range, interval, kCaller}).rollups)
+           read_statistics({Dimension::kPeers, range, interval, {kCaller}}).rollups)
         counts[key.start] = get_sum(figures, Sum::kAttemptCount);
       EXPECT_EQ(counts, expected_counts) << "interval " << interval << ", start " << range.start;
     }
@@ -101,6 +101,28 @@ TEST_F(CallStatisticsTest, CallsCountOnceAfterReplicasLosePowerOrTheirDisk) {
   EXPECT_EQ(count_caller_attempts(), 100);
   get_node("index2").kill_process();
   EXPECT_TRUE(absl::IsUnavailable(run_task(get_client().read_statistics({.interval = kDay})).status()));
+}
+
+TEST_F(CallStatisticsTest, RevisedAndDeletedCallsCountOnceBeforeAndAfterTheyAreRolledUp) {
+  start_with_edge();
+  std::vector<TestLeg> legs;
+  for (int index = 0; index < 60; ++index)
+    get_publisher("proxy").publish_record(
+        make_failover_state(legs.emplace_back(make_leg(std::to_string(index)))));
+  cluster->run_for(55 * kSecond);
+  ASSERT_THAT(list_keys("index1", make_series_prefix(get_shard(legs.back().get_id().call_id_hash), 'D')),
+              IsEmpty());
+  while (legs.size() > 20) {
+    get_publisher("proxy").publish_record(
+        legs[legs.size() - 21].make_fragment("proxy", legs[0].start + kSecond));
+    ASSERT_TRUE(run_task(get_client().delete_call(find_call(legs.back().call_id))).ok());
+    legs.pop_back();
+    cluster->run_for(4 * kSecond);
+    for (const Dimension dimension : {Dimension::kPeers, Dimension::kPeersByEnd})
+      ASSERT_EQ(count_caller_attempts({dimension}), std::ssize(legs));
+  }
+  EXPECT_THAT(list_keys("index1", make_series_prefix(get_shard(legs[0].get_id().call_id_hash), 'D')),
+              testing::Not(IsEmpty()));
 }
 
 TEST_F(CallStatisticsTest, ShedCallsAreCountedApart) {
