@@ -39,6 +39,14 @@ struct CoverageHistory {
 // The coverage of all sniffer nodes, by name.
 using CoverageTable = std::map<std::string, CoverageHistory, std::less<>>;
 
+struct NodeProgress {
+  // The node has published everything before this time. kMaxTimestamp if it is not, or no longer, a sniffer.
+  Timestamp published_until = 0;
+  RangeSet signaling_ranges;  // Of the last hours, those in which it has missed no signaling.
+};
+
+using ProgressByNode = std::map<std::string, NodeProgress>;
+
 // Returns the shortest list that is equivalent to `entries`. A node has captured a time if any of its
 // entries captured it. The result does not depend on order or duplicates.
 std::vector<pb::Coverage> merge_coverage(const std::vector<pb::Coverage>& entries);
