@@ -136,8 +136,7 @@ class CallRecordsBenchmark : private BenchmarkCluster {
         } while (get_shard(make_synthetic_root(seed, 0).get_id().call_id_hash) >= kNodeShardCount);
         SyntheticCall call = make_synthetic_call(seed, first_start + index * 5 * kSecond / kBatchCallCount);
         add_attempts(index, call);
-        const EvaluatedCall evaluated = seal_synthetic_call(
-            call, {topology_, seal_time});
+        const EvaluatedCall evaluated = seal_synthetic_call(call, {topology_, seal_time});
         const CallSummary summary = make_call_summary(evaluated.manifest);
         record_seconds -= get_seconds(CLOCK_THREAD_CPUTIME_ID);
         CallRecordVersions versions;

@@ -104,7 +104,8 @@ std::string format_csv_line(const Json& cells) {
 std::string format_lines(std::span<const ExportedCall> calls, std::string (*format_line)(const Json&)) {
   constexpr size_t kMaxSerialCallCount = 1500;
   if (calls.size() > kMaxSerialCallCount) {
-    auto second_half = std::async(std::launch::async, format_lines, calls.subspan(calls.size() / 2), format_line);
+    auto second_half =
+        std::async(std::launch::async, format_lines, calls.subspan(calls.size() / 2), format_line);
     std::string text = format_lines(calls.first(calls.size() / 2), format_line);
     return std::move(text) + second_half.get();
   }

@@ -52,7 +52,7 @@ StatusOr<Cursor> parse_cursor(const std::string& text, TimeRange valid_times) {
 struct RecordRange {
   std::map<std::string, pb::CallRecordVersion> versions;  // By position.
   std::string next_position;                              // Empty if the whole range was read.
-  std::vector<std::string> disputed_positions;  // The replicas differ in them.
+  std::vector<std::string> disputed_positions;            // The replicas differ in them.
 };
 
 RecordRange merge_responses(const ShardResponses<pb::ReadCallRecordsResponse>& responses) {
@@ -82,9 +82,11 @@ RecordRange merge_responses(const ShardResponses<pb::ReadCallRecordsResponse>& r
 }
 
 // Where the replicas of a call differ, its row decides, because the difference can be a deletion.
-Task<StatusOr<RecordRange>> read_record_range(EventLoop& loop, QuorumClient& quorum, pb::ReadCallRecordsRequest request) {
+Task<StatusOr<RecordRange>> read_record_range(EventLoop& loop, QuorumClient& quorum,
+                                              pb::ReadCallRecordsRequest request) {
   CO_ASSIGN_OR_RETURN(const auto responses, co_await quorum.query_all_shards(kReadCallRecords, request));
-  RecordRange range = co_await run_in_worker(loop, WorkerPool::kQuery, [&] { return merge_responses(responses); });
+  RecordRange range =
+      co_await run_in_worker(loop, WorkerPool::kQuery, [&] { return merge_responses(responses); });
   std::set<std::string> disputed_keys;
   for (const std::string& position : range.disputed_positions)
     disputed_keys.insert(make_leg_key(decode_record_position(position).leg));

@@ -18,7 +18,8 @@ ShardLayout::NodeShards choose_replicas(const ShardResponses<pb::ReadRollupsResp
     const auto best = std::ranges::max_element(responses, {}, [&](const auto& answer) {
       const auto& [shards, response] = answer;
       const auto count = response.shard_call_counts().find(shard);
-      return std::tuple((shards & get_shard_bit(shard)) != 0, count == response.shard_call_counts().end() ? 0 : count->second,
+      return std::tuple((shards & get_shard_bit(shard)) != 0,
+                        count == response.shard_call_counts().end() ? 0 : count->second,
                         -std::popcount(choice[response.node()]));
     });
     choice[best->second.node()] |= get_shard_bit(shard);

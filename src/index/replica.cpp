@@ -160,10 +160,12 @@ Task<StatusOr<pb::ReadRollupsResponse>> Replica::answer_rollups(pb::ReadRollupsR
   std::vector<RollupScan> scans(kPartCount, RollupScan(store_, request));
   const ShardMask initial_shards = current_shards_;
   // A call moves from the unsealed legs to the rollups, so this order misses none.
-  const std::set<Timestamp> unsealed_intervals = co_await run_in_worker(context_.loop, WorkerPool::kQuery, [&] {
-    return request.counts_calls_only() ? std::set<Timestamp>()
-                                       : rows_.get_unsealed_legs().list_start_intervals(request.shards(), request.interval());
-  });
+  const std::set<Timestamp> unsealed_intervals =
+      co_await run_in_worker(context_.loop, WorkerPool::kQuery, [&] {
+        return request.counts_calls_only()
+                   ? std::set<Timestamp>()
+                   : rows_.get_unsealed_legs().list_start_intervals(request.shards(), request.interval());
+      });
   const auto scan_part = [&](size_t index) -> Task<Status> {
     co_return co_await run_in_worker(context_.loop, WorkerPool::kQuery, [&] {
       return rows_.get_call_table().scan_rollups(part_shards[index], scans[index]);
@@ -172,11 +174,13 @@ Task<StatusOr<pb::ReadRollupsResponse>> Replica::answer_rollups(pb::ReadRollupsR
   std::vector<Task<Status>> parts;
   while (parts.size() < kPartCount) parts.push_back(scan_part(parts.size()));
   const std::vector<Status> statuses = co_await wait_for_all(context_.loop, std::move(parts));
-  CO_ASSIGN_OR_RETURN(auto response, co_await answer_query(request.epoch(), WorkerPool::kQuery, [&]() -> StatusOr<pb::ReadRollupsResponse> {
-    for (const Status& status : statuses) RETURN_IF_ERROR(status);
-    for (const RollupScan& scan : std::span(scans).subspan(1)) RETURN_IF_ERROR(scans[0].add_scan(scan));
-    return scans[0].take_response();
-  }));
+  CO_ASSIGN_OR_RETURN(
+      auto response,
+      co_await answer_query(request.epoch(), WorkerPool::kQuery, [&]() -> StatusOr<pb::ReadRollupsResponse> {
+        for (const Status& status : statuses) RETURN_IF_ERROR(status);
+        for (const RollupScan& scan : std::span(scans).subspan(1)) RETURN_IF_ERROR(scans[0].add_scan(scan));
+        return scans[0].take_response();
+      }));
   response.mutable_state()->set_current_shards(response.state().current_shards() & initial_shards);
   response.set_node(context_.name);
   response.set_first_recorded_time(rows_.get_call_table().get_first_recorded_time());

@@ -121,6 +121,8 @@ TEST_F(CallStatisticsTest, RevisedAndDeletedCallsCountOnceBeforeAndAfterTheyAreR
     for (const Dimension dimension : {Dimension::kPeers, Dimension::kPeersByEnd})
       ASSERT_EQ(count_caller_attempts({dimension}), std::ssize(legs));
   }
+  cluster->run_for(2 * kMinute);
+  EXPECT_EQ(count_caller_attempts(), 20);
   EXPECT_THAT(list_keys("index1", make_series_prefix(get_shard(legs[0].get_id().call_id_hash), 'D')),
               testing::Not(IsEmpty()));
 }
