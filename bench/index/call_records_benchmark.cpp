@@ -26,6 +26,7 @@ constexpr int64_t kBatchCallCount = 5 * kCallRate * kNodeShardCount / kShardCoun
 
 struct BenchmarkOptions {
   int64_t call_count = 200'000;
+  size_t call_shard_count = kNodeShardCount;
   int day_count = 30;
   size_t rollup_shard_count = kNodeShardCount;
   int repetition_count = 5;
@@ -133,7 +134,7 @@ class CallRecordsBenchmark : private BenchmarkCluster {
            ++index) {
         do {
           ++seed;
-        } while (get_shard(make_synthetic_root(seed, 0).get_id().call_id_hash) >= kNodeShardCount);
+        } while (get_shard(make_synthetic_root(seed, 0).get_id().call_id_hash) >= options_.call_shard_count);
         SyntheticCall call = make_synthetic_call(seed, first_start + index * 5 * kSecond / kBatchCallCount);
         add_attempts(index, call);
         const EvaluatedCall evaluated = seal_synthetic_call(call, {topology_, seal_time});
@@ -276,6 +277,10 @@ int main(int argc, char** argv) {
       "Measures call records, export and statistics. Its data is in $TMPDIR and is removed at the end.");
   app.option_defaults()->always_capture_default();
   app.add_option("--calls", options.call_count, "Calls to store and export")->check(CLI::PositiveNumber);
+  app.add_option("--call-shards", options.call_shard_count,
+                 "Shards with calls: 16 for the CPU of one of 12 index nodes, and 64 for export pages of the "
+                 "usual size")
+      ->check(CLI::Range(1, 64));
   app.add_option("--days", options.day_count, "Calendar days with rollups")->check(CLI::Range(1, 30));
   app.add_option("--rollup-shards", options.rollup_shard_count,
                  "Shards with rollups; with 16, each replica reads as much as one of 12 index nodes")

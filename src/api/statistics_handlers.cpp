@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include <future>
 #include <nlohmann/json.hpp>
 
 #include "api/call_record_format.h"
@@ -119,11 +120,12 @@ ApiResult export_calls(const ApiRequest& request) {
   ASSIGN_OR_RETURN(query.page_size, http.get_integer("page_size", 1, kExportPageSize, kExportPageSize));
   ASSIGN_OR_RETURN(const ExportPage page,
                    request.backend.run_on_loop([&] { return request.backend.index.export_calls(query); }));
+  auto body = std::async(std::launch::async, format == "csv" ? format_csv_records : format_ndjson_records,
+                         std::span(page.calls));
   // A follower asks every second, also if there are no calls.
   if (query.cursor.empty() || !page.calls.empty()) RETURN_IF_ERROR(audit_query(request, "export"));
-  HttpResponse response = format == "csv"
-                              ? HttpResponse{200, "text/csv; charset=utf-8", format_csv_records(page.calls)}
-                              : HttpResponse{200, "application/x-ndjson", format_ndjson_records(page.calls)};
+  HttpResponse response{200, format == "csv" ? "text/csv; charset=utf-8" : "application/x-ndjson",
+                        body.get()};
   response.headers = {{"Callcap-Cursor", page.cursor},
                       {"Callcap-Has-More", page.has_more ? "true" : "false"}};
   return response;
