@@ -76,6 +76,7 @@ class InstanceComparison {
     return {.has_invite = later_.has_invite,
             .is_setup_over = is_setup_over(),
             .is_setup_observed = is_setup_observed(),
+            .fits_fork = fits_fork(),
             .has_reused_sequence = has_reused_sequence(),
             .fits_pending_attempt = fits_pending_attempt(),
             .transaction = compare_transactions(),
@@ -127,6 +128,28 @@ class InstanceComparison {
              are_equal_numbers(instance.from_number, later_.from_number));
   }
 
+  // True if the sender of the later INVITE has sent `attempt` too, before the call's answer could cancel it.
+  bool is_fork(const Instance& instance, const Instance::Attempt& attempt) const {
+    return attempt.source == later_.attempts.front().source && !is_redial(instance, attempt) &&
+           (answer_time_ == 0 || later_.start <= answer_time_ + kForkWindow);
+  }
+
+  // True if the later INVITE can be from another address of the outside server that has received `attempt`.
+  bool is_return(const Instance& instance, const Instance::Attempt& attempt) const {
+    return compare_numbers(instance, later_) == Numbers::kEqual &&
+           attempt.destination != later_.attempts.front().destination &&
+           std::ranges::count(call_, attempt.destination, &Instance::host) == 0;
+  }
+
+  bool fits_fork() const {
+    return !later_.attempts.empty() && !is_setup_over() &&
+           std::ranges::any_of(call_, [&](const Instance& instance) {
+             return std::ranges::any_of(instance.attempts, [&](const Instance::Attempt& attempt) {
+               return is_fork(instance, attempt) || is_return(instance, attempt);
+             });
+           });
+  }
+
   // The time of a record can follow its last message, so only the start shows that no loss has followed.
   bool fits_pending_attempt() const {
     const auto is_pending = [&](const Instance::Attempt& attempt) {
@@ -140,15 +163,19 @@ class InstanceComparison {
   }
 
   bool is_setup_observed() const {
+    if (!later_.has_invite) return false;
+    const bool may_be_fork = fits_fork();
     return std::ranges::any_of(call_, [&](const Instance& instance) {
       const auto can_fork = [&](const Instance::Attempt& attempt) {
-        return later_.loss_end <= attempt.start && !is_redial(instance, attempt) &&
+        return later_.loss_end <= attempt.start && !is_redial(instance, attempt) && may_be_fork &&
                (answer_time_ == 0 ? attempt.end == 0 : later_.start <= answer_time_ + kForkWindow);
       };
       // No call ends and is dialed again as soon as a retry follows a challenge or the ACK of a failure.
       const Duration max_delay = later_.loss_end <= instance.last_time ? kForkWindow : kMaxHiddenRetryDelay;
-      const bool is_retry = answer_time_ == 0 && later_.start <= instance.last_time + max_delay &&
-                            compare_numbers(instance, later_) == Numbers::kEqual;
+      const bool is_retry =
+          answer_time_ == 0 && later_.start <= instance.last_time + max_delay &&
+          compare_numbers(instance, later_) == Numbers::kEqual &&
+          (may_be_fork || instance.end != 0 || instance.attempts.empty() || later_.attempts.empty());
       return is_on_same_node(instance) &&
              (is_retry || (instance.end == 0 && std::ranges::any_of(instance.attempts, can_fork)));
     });
@@ -211,17 +238,28 @@ class InstanceComparison {
     return is_reused ? Identifier::kReused : Identifier::kCommon;
   }
 
+  // True if the later INVITE can forward `attempt`, although a proxy that hides its topology has changed the
+  // Via.
+  bool may_mask_via(const Instance& instance, const Instance::Attempt& attempt) const {
+    const Numbers numbers = compare_numbers(instance, later_);
+    return instance.end == 0 && attempt.end == 0 && later_.loss_end <= attempt.start &&
+           (numbers == Numbers::kEqual ||
+            (numbers == Numbers::kOneDifferent && later_.start <= attempt.start + kForkWindow));
+  }
+
   Sender find_sender() const {
     if (!later_.has_invite || later_.attempts.empty()) return Sender::kUnrelated;
     const uint64_t sender = later_.attempts.front().source;
     Sender result = Sender::kUnrelated;
     for (const Instance& instance : call_) {
       // Another node has the transactions that it has sent for its call.
-      const bool is_current =
-          (is_open(instance) || instance.has_open_side) && !may_have_missed_end(instance) &&
-          (is_on_same_node(instance) ? later_.may_be_from_b2bua : instance.host != sender);
+      const bool is_current = (is_open(instance) || instance.has_open_side) &&
+                              !may_have_missed_end(instance) &&
+                              (is_on_same_node(instance) || instance.host != sender);
       for (const Instance::Attempt& attempt : instance.attempts) {
-        if (is_current && attempt.destination == sender && attempt.source != sender &&
+        const bool is_forwarded =
+            !is_on_same_node(instance) || later_.may_be_from_b2bua || may_mask_via(instance, attempt);
+        if (is_current && is_forwarded && attempt.destination == sender && attempt.source != sender &&
             (attempt.end == 0 ? !is_setup_over() || answer_time_ != 0
                               : attempt.final_status / 100 == 2 && !attempt.has_bye))
           return Sender::kOpenAttempt;

@@ -49,10 +49,11 @@ std::vector<EvaluatedCall> HiddenRecordEraser::erase_records(
     const std::optional<TimeRange> range = deletions_.find_erasure_range(*record);
     if (!range) continue;
     HiddenRecords& hidden = hidden_by_tombstone[{from_proto(record->leg()), range->start}];
-    if (range->end <= complete_until_) {
+    const bool is_complete = range->end <= complete_until_;
+    if (is_complete && !deletions_.overlaps_other_call(*record)) {
       hidden.complete_records.push_back(record);
       hidden.complete_end = std::max(hidden.complete_end, range->end);
-    } else if (scoped_erasure_.may_erase_record(*record)) {
+    } else if (is_complete || scoped_erasure_.may_erase_record(*record)) {
       hidden.erasable_hashes.insert(hash_record(*record));
     } else {
       hidden.awaits_erasure = true;

@@ -8,6 +8,7 @@
 #include "records/receipts.h"
 #include "signaling/encrypted_dialog.h"
 #include "signaling/leg_history.h"
+#include "signaling/link_gaps.h"
 #include "signaling/missing_copies.h"
 #include "signaling/questions.h"
 
@@ -66,6 +67,7 @@ void write_state(const TrackerState& state, const Leg& leg, pb::LegRecord& recor
   record.set_is_start_missed(leg.is_start_missed);
   publish_identifiers(state, leg, record);
   record.set_is_originated(leg.is_originated);
+  set_link_doubts(state, leg, record);
   record.set_is_from_relay(is_relay_node(leg));
   record.set_conversation_end(leg.get_conversation_end());
   for (const Attempt& attempt : leg.get_attempts()) {
@@ -135,11 +137,6 @@ void publish_expectations(TrackerState& state, Leg& leg) {
     fact.set_first_tag_hash(leg.first_tag_hash);
     fact.set_starts_session(expectation.start == leg.start && leg.is_started_by_offer);
     fact.set_is_instance(fact.starts_session());
-    const Timestamp last_command_time =
-        std::max({state.signaling_loss_end, state.options.state_start,
-                  leg.previous_calls.empty() ? 0 : leg.previous_calls.back().last_signaling_time});
-    fact.set_is_first_session(fact.starts_session() && last_command_time + kEndedLegTimeout < leg.start);
-    fact.set_replaces_open_session(fact.starts_session() && leg.replaces_open_session);
     fact.set_lacks_offer(leg.is_start_missed && state.signaling_loss_end + kEndedLegTimeout < leg.start);
     if (leg.is_start_missed && !fact.lacks_offer()) fact.set_lacks_offer_since(state.signaling_loss_end);
   }
