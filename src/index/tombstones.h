@@ -14,6 +14,7 @@ struct LegScope {
   DialogHistory history;
   std::vector<pb::WithheldRange> withheld_ranges;
   std::vector<std::string> sip_nodes;
+  NodeScopeExceptions exceptions;
 };
 
 LegScope make_leg_scope(const CallLeg& leg);
