@@ -34,11 +34,29 @@ One of the remaining 12 has a foreign packet: a constant Call-ID, a clock that i
 
 A wrong guess: calls that were split by delays over 40 s seemed to be separated by the index. `callcap split` had written them 37 s after their end. It now waits 5 minutes if the input has HEP, or a leg that names an unknown parent.
 
+## Coincidences
+
+`tests/integration/sweep_random_hep.py` repeats that method. On the seeds 100000 to 111999, 8 scenarios had a foreign packet, and about 50 a loss outside the gaps, nearly all of HEP packets that a stall put after a gap's end.
+
+| Cause | Change |
+|---|---|
+| A silent call took the next call's stream, because a fast clock hid the delay exactly | Without captured TLS records, a stream waits 30 s for rival copies. It is withheld if a rival could contain it and has no media at its own SDP |
+| Media that fitted a call only if its clock was wrong was accepted after 30 s of a stall | It waits for the sender's watermark, or 4 minutes |
+| A call whose BYE stalled took any later stream | Only the run that starts at its SDP counts |
+| A B2BUA's leg started at the capture or timestamp of the previous call's copy | With a reused Call-ID, no leg is linked while an earlier one could be that parent's child |
+| A link that a timer made 30 s late fell into the scope of the next call | It has the time of the parent's last copy |
+| The gap of an unlinked part ended 37 s after it | On a node with a HEP sender, it lasts hours |
+
+A stream that precedes its copies and has exactly the duration of the call is now attributed. The share of packets kept with a wrong clock rose from 75% to 79%, and that with a right clock stayed at 91%.
+Accepting such a stream after 30 s of silence gave a foreign packet in 1 of 12,000 scenarios, so it has the longer wait too.
+
+`start_delay` and `end_delay` stay. Without the first, 12 capture-file tests fail. Without the second, a call within the delay of a challenge is taken for its retry.
+
 **What remains.**
 
-- A clock that is fast by exactly the delay, if no captured packet precedes its copy. [hidden-hep-delay](bugs/hidden-hep-delay.md) has two executions with equal captures.
+- A silent call whose copies are late by as much as their clock is fast, if the next call's stream starts at the first one's answer copy and the sender then stalls. [hidden-hep-delay](bugs/hidden-hep-delay.md) has two executions with equal captures.
 - A sender that repeats one timestamp and then stalls, on a hop whose records are not captured.
 - Calls with one Call-ID behind a B2BUA are split, with gaps, by a stall of over 30 s. Calls that one burst of copies sheds can be listed as one.
 
 **Cost.** Late calls have gaps and no audio findings. Media that precedes its copy is lost if a fast clock hides part of the delay, which the estimate of the lead sometimes
-prevented. While a sender is late, streams that need all bindings are withheld on its node. Ended legs that a copy can claim stay for 5 minutes, not 40 s.
+prevented. While a sender is late, streams that need all bindings are withheld on its node. Ended legs that a copy can claim stay for 5 minutes, not 40 s. The first 30 s of a stream from a sender without captured records are stored as withheld packets.

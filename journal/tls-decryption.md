@@ -66,3 +66,13 @@ The control is a second proxy without the library. The machine was saturated by 
 | A TLS 1.3 handshake for each call | 141 to 155 | −2.0, −2.1, −1.6, −4.0% | −1.7, −0.5, −1.1, −0.8% |
 
 The library runs only in a handshake, so the first row is noise. In the second it costs about 1.4% more than the control, and the worst run 3.2%.
+
+Six later runs with new processes, three at a time on a saturated machine:
+
+| Workload | With the library | Control |
+|---|---|---|
+| One connection | −1.8, −1.0, −0.7, 0.0, −0.6, +1.1% | +1.0, 0.0, −1.0, +2.3, +0.4, +2.4% |
+| A TLS 1.3 handshake for each call | −2.7, −1.8, −1.2, −1.8, −1.4, −1.5% | −0.7, −0.8, −0.2, +0.1, +1.1, +0.2% |
+
+The mean of the second row is 1.7%, or about 80 µs per handshake, with a 95% interval of 1.2 to 2.3%. That workload is the worst case, and the interval does not exclude 2% for it.
+The machine has no instruction counters. The 2,000 live calls passed again with CBC and CCM built in.

@@ -29,8 +29,9 @@ from 12 to 20 s only.
 
 Failing closed here would hold all media from HEP for 30 s, and withhold it wherever ports are reused in that time.
 
-**Test.** `test_delay_that_only_tls_records_reveal` in test_split_random_hep.py, whose seeds failed without the fix. Its expected failures show the remainder.
+**Test.** `test_silent_call_gets_no_media_that_a_hidden_delay_moves` in test_split_random_hep.py, whose seeds failed without the fix.
 
 **Cost.** Doubtful streams stay in memory for 30 s, and ended bindings from HEP longer. More calls with late copies on reused ports have gaps.
 
-[Outages of a sender](../hep-outages.md) have since replaced the estimate that this fix used.
+[Outages of a sender](../hep-outages.md) have since replaced the estimate that this fix used, and now fail closed here for a sender without captured TLS records.
+The two executions remain if B's copies stall for over 30 s, because a quiet sender looks the same: `test_silent_call_gets_no_media_that_starts_at_its_copy_before_a_stall`.
