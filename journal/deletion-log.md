@@ -68,7 +68,7 @@ The wait applies only where two replicas of a shard are not yet verified and thi
 acknowledged, so an upgrade or a restart needs no observer. Nor does a disk that its witnesses confirm, which is why each logged request also makes the replicas send them their marks. Observers of release 0.4.0 have no log, and do not count.
 
 A request still succeeds if a majority does not answer within 1 s, because a deletion must work during an outage. The others then copy it when they return. If all nodes that have it are rolled
-back or down before that, no node can know of it.
+back or down before that, the others cannot tell that from a cluster without the request. That stays a known issue. Failing such a request would end it, and make deletion depend on half the observers.
 
 **Cost.** Up to 9 appends for a request in place of 2, and the round trip to a second site. `DeletionAndRestartNeedNoOtherNode` rebooted three replicas beside one of three observers, which is
 the rejected second row. It now restarts them without a reboot.

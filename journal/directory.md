@@ -38,6 +38,9 @@ So the receiver compares keyed hashes, and the stored copy has no text. The hash
 A machine that was destroyed before it stored its question left the parent without the leg. Its mirror could store the question, but only late nodes read those.
 It could run a router, which would need the peer channels of the dead node. A takeover is rare, so the mirror sends one request with the open questions to each sniffer.
 
+Erasing a question with its call has a cost of its own. A node that is cut off needs it to link its leg, and only that link deletes the leg. Without the question, that leg stays as a call
+with its numbers and audio. So a question could be erased only after every sniffer has read it, which a fleet with a node down reaches no sooner than the 4 hours. It was not built.
+
 ## Wrong guesses
 
 - Catalog entries seemed to disappear when they expire. They stay on disk for the retention, so questions needed a rule of their own.

@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import time
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlencode
 
@@ -13,6 +14,9 @@ from tools.harness.processes import wait_until
 from tools.harness.traffic import get_topology, load_scenario, play_traffic
 
 pytestmark = pytest.mark.live
+
+# A running node publishes within this time.
+MAX_PUBLICATION_SECONDS = 15
 
 
 def list_calls(cluster):
@@ -36,6 +40,15 @@ def hash_packets_by_call(cluster):
         return dict(zip(call_ids, pool.map(hash_packets, call_ids)))
 
 
+def hash_final_packets_by_call(cluster):
+    """A node that has stalled still adds packets to sealed calls."""
+    previous_hashes, hashes = None, hash_packets_by_call(cluster)
+    while hashes != previous_hashes:
+        time.sleep(MAX_PUBLICATION_SECONDS)
+        previous_hashes, hashes = hashes, hash_packets_by_call(cluster)
+    return hashes
+
+
 def fetch_masked_dump(cluster, call_id):
     response = cluster.get_resource("index2", f"/v1/calls/{call_id}/pcapng?no_payload=true")
     assert response.status == 200, response.body
@@ -51,7 +64,7 @@ def test_stored_calls_have_the_same_ids_and_packets(release):
     ):
         playback.check_calls()
         wait_until(lambda: {call["state"] for call in list_calls(cluster)} == {"sealed"}, "all are sealed")
-        previous_hashes = hash_packets_by_call(cluster)
+        previous_hashes = hash_final_packets_by_call(cluster)
         assert len(previous_hashes) > 100
         call_id = min(previous_hashes)
         previous_revision, previous_dump = fetch_masked_dump(cluster, call_id)

@@ -1,6 +1,7 @@
 #include "directory/question_router.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/directory_name.h"
 #include "base/partition_limit.h"
@@ -284,6 +285,24 @@ TEST_F(QuestionRouterTest, OnlyFinalQuestionsAreStoredAndTheyAreErasedLongBefore
   for (const auto& [name, node] : cluster->get_nodes()) node->start_process();
   cluster->run_for(5 * kMinute);
   EXPECT_EQ(count_stored_batches(), 0);
+}
+
+TEST_F(QuestionRouterTest, KnownIssueQuestionOfADeletedCallStays) {
+  start_cluster();
+  const TestLeg leg = make_leg("returned");
+  publish_record("asker", leg.make_state("asker", 0, leg.start + kSecond));
+  pb::SignalingItem item;
+  *item.mutable_returned_invite()->mutable_leg() = to_proto(leg.get_id());
+  ask_for_leg(item.SerializeAsString());
+  cluster->run_for(kMinute);
+  ASSERT_EQ(count_stored_batches(), 3);
+  SimulatedNode& node = cluster->get_node("index1");
+  IndexClient& index = *node.get_roles<IndexProcess>()->client;
+  const pb::Manifest call = node.run_task(index.find_calls(leg.call_id)).value().at(0);
+  ASSERT_EQ(node.run_task(index.delete_call(call)), absl::OkStatus());
+  cluster->run_for(5 * kMinute);
+  const size_t batch_count = count_stored_batches();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(batch_count, 0), "batch_count");
 }
 
 TEST_F(QuestionRouterTest, StoredQuestionsHaveNoCallIdTagNumberOrAddress) {

@@ -1,5 +1,7 @@
 #include "index/deletion_log.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "cluster/credentials.h"
 #include "index/deletion_witness.h"
 #include "index/rpc_methods.h"
@@ -444,6 +446,24 @@ TEST_F(ObserverQuorumTest, ReplicasOnOldDisksAreUnavailableWhileTheObserversWith
     restart_with_disks(take_snapshots(replicas));
   }
   for (const char* name : {"proxy", "relay"}) get_node(name).start_process();
+  cluster->run_for(20 * kSecond);
+  expect_all_decisions();
+}
+
+TEST_F(ObserverQuorumTest, KnownIssueDeletionThatMostObserversMissedIsUndoneWhileTheOthersAreDown) {
+  store_calls();
+  const Disks disks = take_snapshots(replicas);
+  for (const char* name : {"proxy", "relay"}) get_node(name).lose_power();
+  delete_keep_and_revoke();
+  get_node("client").lose_power();
+  restart_with_disks(disks);
+  for (const char* name : {"proxy", "relay"}) get_node(name).start_process();
+  cluster->run_for(20 * kSecond);
+  SimulatedNode& node = get_node("index1");
+  const auto calls = node.run_task(make_index_client(node.get_context())->find_calls("call0"));
+  const size_t call_count = calls.value_or(std::vector<pb::Manifest>()).size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call_count, 0u), "call_count");
+  get_node("client").start_process();
   cluster->run_for(20 * kSecond);
   expect_all_decisions();
 }
