@@ -28,6 +28,7 @@ interface Leg {
   final_status: number;
   evidence?: string;
   nodes: string[];
+  possible_b2bua_nodes: string[];
   holds: {start: string; end: string | null}[];
 }
 
@@ -94,11 +95,14 @@ interface Manifest {
   end: string | null;
   end_reason?: string;
   is_end_confirmed?: boolean;
+  may_include_other_call?: boolean;
   is_kept: boolean;
   packet_count: number;
   legs: Leg[];
   gaps: Gap[];
   possible_gaps: Gap[];
+  other_outages: Gap[];
+  outages_final_at: string | null;
   findings: Finding[];
   media_path: MediaHop[];
   fax: {outcome: 'completed' | 'failed' | 'unknown', page_count: number, message: string} | null;

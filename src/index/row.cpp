@@ -40,18 +40,28 @@ std::string join_values(const std::vector<std::string_view>& values) {
 std::string merge_records(std::vector<std::string_view> values) {
   RangeSet deleted;
   std::set<uint64_t> deleted_hashes;
+  std::vector<pb::Record> partial_tombstones;  // They apply to only some nodes.
   for (const std::string_view value : values) {
     if (read_record_header(value).fact != pb::Record::kDeletion) continue;
     const auto record = parse_message<pb::Record>(value);
-    deleted.add_range({record.time(), record.deletion().end()});
     deleted_hashes.insert(record.deletion().record_hashes().begin(), record.deletion().record_hashes().end());
+    if (applies_to_all_nodes(record.deletion())) {
+      deleted.add_range({record.time(), record.deletion().end()});
+    } else {
+      partial_tombstones.push_back(record);
+    }
   }
-  if (!deleted.is_empty() || !deleted_hashes.empty()) {
+  if (!deleted.is_empty() || !deleted_hashes.empty() || !partial_tombstones.empty()) {
     std::erase_if(values, [&](std::string_view value) {
       const auto record = parse_message<pb::Record>(value);
       const Timestamp time = get_scope_time(record);
+      const auto erases_record = [&](const pb::Record& tombstone) {
+        return TimeRange{tombstone.time(), tombstone.deletion().end()}.contains(time) &&
+               applies_to_node(tombstone.deletion(), record.node());
+      };
       return !record.has_deletion() &&
-             (deleted.contains_range({time, time + 1}) || deleted_hashes.contains(hash_text(value)));
+             (deleted.contains_range({time, time + 1}) || deleted_hashes.contains(hash_text(value)) ||
+              std::ranges::any_of(partial_tombstones, erases_record));
     });
   }
   sort_values(values);

@@ -7,6 +7,7 @@
 #include "manifest/gap_list.h"
 #include "manifest/hidden_signaling.h"
 #include "manifest/hidden_traffic.h"
+#include "manifest/merged_calls.h"
 #include "manifest/standby_nodes.h"
 #include "manifest/takeovers.h"
 #include "manifest/timeouts.h"
@@ -514,9 +515,8 @@ class GapFinder {
     const bool may_continue = end_.is_open || may_hide_cause || (!is_answered && outage_end > end_.time);
     // The missed signaling may be what links a leg that started before the outage.
     const bool may_hide_link = may_forward && (!is_answered || outage_start <= call_.find_answer_time());
-    add_hidden_range(
-        node, {may_hide_link ? window_.start : outage_start, get_hidden_end(may_continue)},
-        is_answered ? ", or its end and the setup of another call with the same Call-ID and tags" : "");
+    add_hidden_range(node, {may_hide_link ? window_.start : outage_start, get_hidden_end(may_continue)},
+                     is_answered ? kHiddenRedialMessage : "");
   }
 
   // A node that missed the offer cannot recognize the early media that it sends without SDP.
@@ -587,12 +587,17 @@ std::vector<pb::ManifestGap> find_gaps_until(const Call& call, const CallEnd& en
 std::vector<pb::ManifestGap> find_live_gaps(const Call& call, const CallEnd& end,
                                             const CoverageTable& coverage) {
   std::vector<pb::ManifestGap> gaps = find_gaps_until(call, end, coverage, end.time + kTailDuration);
-  // Any other gap can explain why two nodes differ.
-  if (!gaps.empty()) return gaps;
+  const size_t known_count = gaps.size();
   for (const auto& [node, ranges] : find_bypassed_nodes(call, end, coverage)) {
+    // Another node's gap can be that of the address's other owner.
+    const auto explains_loss = [&](const pb::ManifestGap& gap) {
+      return gap.node() == node || !ranges.get_intersection(from_proto(gap.range())).is_empty();
+    };
+    if (std::ranges::any_of(std::span(gaps).first(known_count), explains_loss)) continue;
     append_gaps(gaps, node, ranges, get_gap_reason_name(GapReason::kAddressMoved),
                 fmt::format("{} lacks packets that another node exchanged with its address", node));
   }
+  std::ranges::stable_sort(gaps, {}, [](const pb::ManifestGap& gap) { return gap.range().start(); });
   return gaps;
 }
 

@@ -28,9 +28,10 @@ RangeSet find_signaling_outages(const NodeOutages& outages, const CoverageTable&
                                                                      : RangeSet();
 }
 
-RangeSet get_gap_ranges(const pb::Manifest& manifest, const std::string& node) {
+RangeSet get_gap_ranges(const google::protobuf::RepeatedPtrField<pb::ManifestGap>& gaps,
+                        const std::string& node) {
   RangeSet ranges;
-  for (const pb::ManifestGap& gap : manifest.gaps()) {
+  for (const pb::ManifestGap& gap : gaps) {
     if (gap.node() == node) ranges.add_range(from_proto(gap.range()));
   }
   return ranges;
@@ -50,7 +51,7 @@ std::vector<pb::ManifestGap> find_hiding_outages(const Call& call, const CallEnd
   std::vector<pb::ManifestGap> gaps;
   for (const NodeOutages& outages : all_outages) {
     const RangeSet signaling_outages = find_signaling_outages(outages, coverage);
-    const RangeSet gap_ranges = get_gap_ranges(manifest, outages.node);
+    const RangeSet gap_ranges = get_gap_ranges(manifest.gaps(), outages.node);
     for (const TimeRange& outage : outages.ranges.get_ranges()) {
       const auto overlaps_outage = [&](const RangeSet& times) {
         return !times.get_intersection(outage).is_empty();
@@ -80,7 +81,8 @@ void add_unanswered_queries(const CoverageTable& table, const pb::Manifest& mani
     const RangeSet ranges = find_unanswered_times(history);
     if (ranges.is_empty()) continue;
     append_gaps(
-        gaps, node, ranges.get_intersection(window) - get_gap_ranges(manifest, node), kUnansweredQueryReason,
+        gaps, node, ranges.get_intersection(window) - get_gap_ranges(manifest.gaps(), node),
+        kUnansweredQueryReason,
         fmt::format("{} could not reach a sniffer, and had HEP reports or TURN data of an unknown call",
                     node));
   }
@@ -126,7 +128,7 @@ void add_unread_tls_gaps(const Call& call, pb::Manifest& manifest) {
   std::vector<pb::ManifestGap> gaps;
   for (const auto& [key, times] : ranges) {
     const auto& [node, message] = key;
-    append_gaps(gaps, node, times - get_gap_ranges(manifest, node),
+    append_gaps(gaps, node, times - get_gap_ranges(manifest.gaps(), node),
                 get_gap_reason_name(GapReason::kEncrypted), message);
   }
   for (pb::ManifestGap& gap : gaps) *manifest.add_possible_gaps() = std::move(gap);
@@ -140,6 +142,18 @@ std::vector<pb::ManifestGap> find_possible_gaps(const Call& call, const CallEnd&
   add_unanswered_queries(coverage, manifest, {call.get_start(), window_end}, gaps);
   std::ranges::stable_sort(gaps, {}, [](const pb::ManifestGap& gap) { return gap.range().start(); });
   return gaps;
+}
+
+void add_other_outages(const Call& call, const CoverageTable& coverage, Timestamp now,
+                       pb::Manifest& manifest) {
+  if (manifest.end() != 0)
+    manifest.set_outages_final_at(get_possible_gap_window(call, manifest.end(), now).end + kMaxPublishLag);
+  for (const NodeOutages& outages : list_outages(call, manifest, coverage, now)) {
+    const RangeSet unlisted = outages.ranges - get_gap_ranges(manifest.gaps(), outages.node) -
+                              get_gap_ranges(manifest.possible_gaps(), outages.node);
+    for (pb::ManifestGap& gap : outages.coverage.find_gaps(unlisted))
+      *manifest.add_other_outages() = std::move(gap);
+  }
 }
 
 }  // namespace callcap

@@ -90,7 +90,8 @@ std::map<LegId, WithheldErasure> plan_withheld_erasures(std::span<const pb::Reco
     if (is_stream_record(*record)) continue;
     LegRow& leg = legs[from_proto(record->leg())];
     if (record->has_deletion()) {
-      leg.erased_ranges.add_range({record->time(), record->deletion().end()});
+      if (!record->deletion().has_only_node())
+        leg.erased_ranges.add_range({record->time(), record->deletion().end()});
     } else if (!record->has_gap()) {
       leg.first_evidence_time = std::min(leg.first_evidence_time, get_scope_time(*record));
     }

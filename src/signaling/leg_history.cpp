@@ -115,6 +115,7 @@ void record_identifiers(TrackerState& state, Leg& leg, const SipEvent& event) {
 
 void publish_identifiers(const TrackerState& state, const Leg& leg, pb::LegRecord& record) {
   record.set_is_instance(leg.has_sip);
+  record.set_may_include_other_call(leg.may_include_other_call);
   record.set_first_tag_hash(leg.first_tag_hash);
   record.mutable_dialog_tag_hashes()->Assign(leg.callee_tag_hashes.begin(), leg.callee_tag_hashes.end());
   record.mutable_transaction_keys()->Assign(leg.transaction_keys.begin(), leg.transaction_keys.end());
@@ -137,7 +138,7 @@ ReuseEvidence compare_message(const TrackerState& state, const Leg& leg, const S
       .to_number = get_sip_user(is_from_caller ? message.to : message.from).substr(0, kMaxNameSize),
       .has_invite = message.is_initial_invite(),
       .may_be_from_b2bua = message.second_via.empty() || is_encrypted_via(message.second_via) ||
-                           hop.is_hep_copy || leg.is_start_missed,
+                           hop.is_hep_copy || (leg.is_start_missed && leg.get_attempts().empty()),
       .start = state.now,
       .loss_end = get_loss_end(state, leg)};
   if (later.has_invite) {

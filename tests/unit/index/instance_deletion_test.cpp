@@ -84,6 +84,7 @@ TEST_F(InstanceDeletionTest, RequestWithBothTagsOfAnEndedCallSurvivesOnlyIfItIsA
     record.mutable_leg_state()->set_has_accepted_request(is_accepted);
     EXPECT_EQ(count_calls_after(record, call_id), is_accepted);
   }
+  EXPECT_EQ(find_call("accepted").related_calls_size(), 1);
 }
 
 TEST_F(InstanceDeletionTest, CallThatRepeatsBothTagsSurvivesACallOfAnEarlierRelease) {
@@ -119,6 +120,37 @@ TEST_F(InstanceDeletionTest, EarlierCallWithoutAnEndIsErasedOnlyIfItHasTheDelete
     const pb::Record record =
         make_instance(earlier.make_state("relay", earlier.start + kSecond), tag_hash, kInviteKey);
     EXPECT_EQ(count_calls_after(record, call_id), tag_hash == kOtherTagHash);
+  }
+}
+
+TEST_F(InstanceDeletionTest, CallSurvivesOneThatOverlapsItOnAnotherNode) {
+  for (const size_t deleted_index : {0, 1}) {
+    const std::string call_id = std::to_string(deleted_index);
+    const TestLeg outer = make_leg(call_id);
+    cluster->run_for(kMinute);
+    const TestLeg inner = make_leg(call_id);
+    cluster->run_for(kMinute);
+    const auto publish_call = [&](const TestLeg& leg, const std::string& node, Duration duration,
+                                  uint32_t key) {
+      get_publisher(node).publish_record(
+          make_instance(leg.make_state(node, leg.start + kSecond, leg.start + duration), key,
+                        make_transaction_key(key, key)));
+      pb::Record event = leg.make_state(node);
+      event.set_time(inner.start + 10 * kSecond);
+      event.mutable_event()->set_kind(node);
+      get_publisher(node).publish_record(event);
+    };
+    publish_call(outer, "proxy", 100 * kSecond, 1);
+    publish_call(inner, "relay", 20 * kSecond, 2);
+    cluster->run_for(2 * kMinute);
+    const std::vector<pb::Manifest> calls = find_calls(call_id).value();
+    ASSERT_EQ(calls.size(), 2);
+    ASSERT_TRUE(run_task(get_client().delete_call(calls[deleted_index])).ok());
+    cluster->run_for(2 * kMinute);
+    const pb::Manifest survivor = find_call(call_id);
+    EXPECT_EQ(survivor.id(), calls[1 - deleted_index].id());
+    ASSERT_EQ(survivor.events_size(), 1);
+    EXPECT_EQ(survivor.events(0).node(), deleted_index == 0 ? "relay" : "proxy");
   }
 }
 
