@@ -15,6 +15,7 @@ LegScope make_leg_scope(const CallLeg& leg) {
                  leg.find_history(),
                  list_referenced_ranges(leg.records)};
   for (const pb::Record* state : leg.states) scope.sip_nodes.push_back(state->node());
+  scope.exceptions = leg.exceptions;
   return scope;
 }
 
@@ -31,6 +32,7 @@ std::vector<pb::Record> make_tombstones(std::span<const LegScope> legs, Timestam
     deletion.set_is_start_missed(leg.is_start_missed);
     deletion.mutable_withheld_ranges()->Assign(leg.withheld_ranges.begin(), leg.withheld_ranges.end());
     deletion.mutable_sip_nodes()->Assign(leg.sip_nodes.begin(), leg.sip_nodes.end());
+    for (const std::string& node : leg.exceptions.excluded_nodes) deletion.add_excluded_nodes(node);
     write_dialog_history(leg.history, deletion);
   }
   const auto add_linked_leg = [&](size_t index, size_t linked_index) {
@@ -43,6 +45,16 @@ std::vector<pb::Record> make_tombstones(std::span<const LegScope> legs, Timestam
     if (const std::optional<LegId>& parent = legs[index].parent) {
       add_linked_leg(index, indexes.at(*parent));
       add_linked_leg(indexes.at(*parent), index);
+    }
+  }
+  for (const LegScope& leg : legs) {
+    for (const auto& [node, scope_end] : leg.exceptions.scope_ends) {
+      pb::DeletionRecord& deletion =
+          *records.emplace_back(make_record(leg.id, "", leg.scope.end)).mutable_deletion();
+      // A range that is not empty also hides the later records of a call in progress.
+      deletion.set_end(std::max(leg.scope.end + 1, std::min(scope_end, end)));
+      deletion.set_only_node(node);
+      write_dialog_history(leg.history, deletion);
     }
   }
   std::erase_if(records, [](const pb::Record& record) { return record.deletion().end() <= record.time(); });

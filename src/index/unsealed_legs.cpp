@@ -67,7 +67,7 @@ void UnsealedLegs::apply_row(const RowView& row, Timestamp now, google::protobuf
         const pb::DeletionRecord& deletion = parse_record(value, arena).deletion();
         const Timestamp end = deletion.end();
         if (!deletion.withheld_ranges().empty()) withheld_checks_.add_row(id, now);
-        finished.add_range({header.time, end});
+        if (!deletion.has_only_node()) finished.add_range({header.time, end});
         if (const auto leg = legs_.find(id); leg != legs_.end() && leg->second.last_record_time >= end)
           leg->second.may_await_erasure = true;
         break;

@@ -280,10 +280,12 @@ struct EncryptedDialog {
 struct LegControl {
   Timestamp relay_allocation_time = 0;  // Of the latest address from a control session. 0 after its deletion.
   Timestamp relay_sdp_time = 0;         // Of the latest relay command with SDP.
-  bool has_relay_session = false;   // From an offer or answer command until the deletion of its last fork.
-  bool is_relayed_locally = false;  // This node has received a relay command with SDP.
+  Timestamp session_start = 0;     // Of the latest session that may be of another call. No fragment spans it.
+  bool has_relay_session = false;  // From an offer or answer command until the deletion of its last fork.
+  bool is_relayed_locally = false;      // This node has received a relay command with SDP.
   bool has_outside_controller = false;  // No other node reports the leg of this control session.
   bool has_own_relay_party = false;     // This node has given another relay a local port that is in no SIP.
+  uint32_t relay_tag_hash = 0;          // Of the callee's tag in the command at `relay_sdp_time`, or 0.
   std::vector<std::string> published_relay_flags;
   std::vector<uint64_t> relay_address_keys;  // The link keys of the addresses that its session allocated.
   EncryptedDialog encrypted_dialog;
@@ -291,7 +293,7 @@ struct LegControl {
   void serialize(auto& archive) {
     archive(relay_allocation_time, relay_sdp_time, has_relay_session, is_relayed_locally,
             has_outside_controller, published_relay_flags, relay_address_keys, has_own_relay_party,
-            encrypted_dialog);
+            encrypted_dialog, relay_tag_hash, session_start);
   }
 };
 
@@ -483,11 +485,11 @@ struct Leg : LegParties,
   bool is_setup_divided = false;                    // See report_divided_setup.
   absl::InlinedVector<IpAddress, 3> sip_addresses;  // See add_sip_address. Only those of nodes.
   std::vector<PreviousCall> previous_calls;
-  uint32_t first_tag_hash = 0;     // As in LegRecord.
-  Timestamp subscription_end = 0;  // See update_refer_subscription. 0 without a subscription.
+  uint32_t first_tag_hash = 0;          // As in LegRecord.
+  bool is_started_by_offer = false;     // `start` is the time of a relay offer without a callee tag.
+  bool may_include_other_call = false;  // As in pb::LegRecord.
+  Timestamp subscription_end = 0;       // See update_refer_subscription. 0 without a subscription.
   CopyEvidence copy_evidence;
-  bool is_started_by_offer = false;    // `start` is the time of a relay offer without a callee tag.
-  bool replaces_open_session = false;  // As in pb::ExpectationRecord.
   // Maintained by leg_history.h.
   FirstMessage first_message;
   bool has_accepted_request = false;  // As in pb::LegRecord.
@@ -501,7 +503,8 @@ struct Leg : LegParties,
   // Its `call_start` also follows an earlier session that is not known to be of another call.
   LegIdentity get_packet_identity() const {
     LegIdentity identity = get_identity();
-    if (!previous_calls.empty()) identity.call_start = std::max(call_start, previous_calls.back().range.end);
+    identity.call_start =
+        std::max({call_start, session_start, previous_calls.empty() ? 0 : previous_calls.back().range.end});
     return identity;
   }
 
@@ -515,7 +518,7 @@ struct Leg : LegParties,
             is_originated, is_transit, is_start_missed, is_setup_divided, sip_addresses, previous_calls,
             first_tag_hash, has_accepted_request, subscription_end, is_off_route, route_node, route_hop,
             caller_node, copy_evidence, received_route_hash, has_missed_invite, first_message,
-            callee_tag_hashes, transaction_keys, is_started_by_offer, replaces_open_session,
+            callee_tag_hashes, transaction_keys, is_started_by_offer, may_include_other_call,
             static_cast<LegRecording&>(*this));
   }
 };
