@@ -224,7 +224,7 @@ def test_silent_call_gets_no_media_that_a_hidden_delay_moves(seed: int, has_tls_
 
 @pytest.mark.parametrize("seed", [
     100286, 100338, 100467, 101437, 101721, 105302, 102928, 103167, 103210, 103342, 109607, 109951,
-    110016, 110875, 111462, 200205, 200969, 315930, 316682, 317493, 327264])
+    110016, 110875, 111462, 200205, 200969, 315930, 316682, 317493, 327264, 103138, 106959])
 def test_seed_of_a_sweep_has_no_foreign_packet_and_no_silent_loss(seed: int, tmp_path: Path) -> None:
     assert not check_scenario(make_sweep_scenario(seed), tmp_path).violations, make_sweep_scenario(seed)
 
@@ -238,6 +238,11 @@ def test_silent_call_gets_no_media_that_starts_at_its_copy_before_a_stall(tmp_pa
     scenario = Scenario("gateway", delay=12, clock_offset=12, stall=(20, 100), has_constant_ids=False,
                         is_busy=False, calls=calls)
     assert not list_scenario_violations(scenario, tmp_path)
+
+
+@EXPECTED_FAILURE
+def test_each_call_that_one_burst_of_copies_sheds_is_listed(tmp_path: Path) -> None:
+    assert not check_scenario(make_sweep_scenario(100331), tmp_path).violations
 
 
 @EXPECTED_FAILURE
