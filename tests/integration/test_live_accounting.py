@@ -142,13 +142,15 @@ def test_dump_is_complete(cluster, call_id, seconds, tmp_path):
     assert count_fetched_packets(cluster, tmp_path / "withheld", call_id, "--withheld") == 0
 
 
-def test_withheld_packets_are_fetched_separately_until_a_candidate_is_deleted(cluster, tmp_path):
+def test_withheld_packets_are_fetched_separately_for_each_candidate_that_is_not_deleted(cluster, tmp_path):
     for call_id in ("first", "second"):
         assert count_fetched_packets(cluster, tmp_path / "dump", call_id) == SIP_PACKET_COUNT
         withheld_count = count_fetched_packets(cluster, tmp_path / "withheld", call_id, "--withheld")
         assert withheld_count == 3 * PACKETS_PER_SECOND
     cluster.run_client("delete", "first")
-    assert count_fetched_packets(cluster, tmp_path / "withheld", "second", "--withheld") == 0
+    cluster.run_client("fetch", "first", "--withheld", "-o", tmp_path / "deleted", exit_codes=(4,))
+    withheld_count = count_fetched_packets(cluster, tmp_path / "withheld", "second", "--withheld")
+    assert withheld_count == 3 * PACKETS_PER_SECOND
 
 
 def test_every_packet_is_accounted_for(cluster):
