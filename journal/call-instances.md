@@ -1,6 +1,6 @@
 # Which records of a Call-ID and From tag are one call
 
-The sniffer (`call_reuse`), the index (`leg_splitting`) and tombstones (`dialog_history`) each divided the messages of one `LegId` among calls, by
+The sniffer, the index (`leg_splitting`) and tombstones (`dialog_history`) each divided the messages of one `LegId` among calls, by
 separate rules about time. All three joined unless a rule proved reuse, so each new way of missing a message merged two calls, and `delete` erased both.
 
 ## The decision

@@ -39,10 +39,25 @@ Bracketed messages are missing.
 | INVITE, [200], ACK | INVITE, [486, ACK, INVITE with equal identifiers and numbers, 200], ACK | One call, with a gap for the missing response |
 | An INVITE without a response | INVITE, [all further messages], media on other addresses | No gap for that media |
 
-## What remains
+## Relay sessions
 
-Of 1,600 inputs (seeds 0 to 99), 27 still fail: 3 with unique identifiers, and 24 in which a device repeats its Call-ID and From tag. Each lacks several
+Of 1,600 inputs (seeds 0 to 99), 27 still failed, and 132 of the next 4,800. Each lacks several
 messages of two consecutive calls. In most, relay commands of the later call join the earlier one, of which the proxy has seen no end.
+Withholding commands by ever more rules was replaced by one (`call_model/session.h`): an offer or a new callee that no recent SIP explains starts a session with its own fragments, on the relay and on its
+controller, and the index joins it only to a call whose SIP continues to it.
+
+| Step | Of those 159, still failing |
+|---|---|
+| That rule, and no fork from another sender | 108 |
+| A fragment ends at any pause without a session; an ACK or BYE implies the INVITE of its hop; a proxy's old relay address links no leg | 73 |
+| A session after a deletion and a pause has its own call start | 68 |
+| The changes to attribution below | 37 |
+| An inherited binding takes no new stream by its host | 35 |
+
+Wrong guesses: any link of the leg was taken for that of a B2BUA, although a missed start links reversed tags too. And a proxy that masks the Via looked like another sender.
+
+Five of seeds 0 to 99 remain. On seeds 400 to 499, which guided no change, failures fell from 67 to 27 of 1,600. Most of the rest have equal identifiers and exchange media, or lose media of which neither SDP nor relay control was captured. One cause is known and not fixed: a relay keeps the earliest
+call start of a leg, so the next call's binding can take an older stream (`relay-reused-packets-338`).
 
 ## Further media causes
 

@@ -7,6 +7,7 @@
 #include "dump/printable_text.h"
 #include "manifest/media_expiry.h"
 #include "records/conversions.h"
+#include "records/gap_reason.h"
 #include "records/links.h"
 
 namespace callcap {
@@ -64,9 +65,13 @@ Task<StatusOr<std::vector<pb::Manifest>>> find_linked_calls(IndexClient& index, 
 }  // namespace
 
 Task<StatusOr<DeletionRemainder>> find_deletion_remainder(IndexClient& index, pb::Manifest manifest) {
-  const auto outlasts_call = [&](const pb::ManifestGap& gap) { return gap.range().end() > manifest.end(); };
-  DeletionRemainder remainder{.may_have_later_part = manifest.end_reason() != "bye" &&
-                                                     std::ranges::any_of(manifest.gaps(), outlasts_call)};
+  // After a BYE, only an accepted request that follows a loss of signaling starts another part.
+  const auto may_hide_continuation = [&](const pb::ManifestGap& gap) {
+    return gap.range().end() > manifest.end() &&
+           (manifest.end_reason() != "bye" || gap.reason() != get_gap_reason_name(GapReason::kAmbiguous));
+  };
+  DeletionRemainder remainder{.may_have_later_part =
+                                  std::ranges::any_of(manifest.gaps(), may_hide_continuation)};
   for (const pb::LinkRecord& link : manifest.related_calls()) {
     CO_ASSIGN_OR_RETURN(const std::vector<pb::Manifest> calls,
                         co_await find_linked_calls(index, link, manifest));

@@ -10,6 +10,7 @@ from .record import Exchange
 from .traffic import compute_truth
 from .views import COMPLETE_VIEW_CHECKS, VIEW_CHECKS
 
+OTHER_CALL_ERROR = "call_may_include_other_call"
 STATES = {200: "sealed", 404: "not_found", 409: "not_yet_sealed", 410: "not_captured"}
 INDEXING_SECONDS = 5
 # Additional calls keep a node overloaded until they end.
@@ -46,6 +47,7 @@ class CallCheck:
         self._check_views()
         self._check_access()
         self._check_modifications()
+        self._check_deletion_refusals()
         self._check_search()
         return self._report
 
@@ -213,6 +215,15 @@ class CallCheck:
         for answer in self._select_answers("manifest", "dump"):
             if answer.start > deletion_end and answer.status != 404:
                 self._reject_answer("deleted_call_returned", answer)
+
+    def _check_deletion_refusals(self) -> None:
+        call = self._call
+        if self._evidence.has_failure(
+                call.get_nodes(), call.start - RECOVERY_SECONDS, call.end + SEAL_DEADLINE):
+            return
+        for answer in self._select_answers("delete"):
+            if answer.status == 409 and self._record.read_json(answer).get("error") == OTHER_CALL_ERROR:
+                self._reject_answer("unexplained_refusal", answer)
 
     def _check_search(self) -> None:
         for answer in self._select_answers("search_deleted"):

@@ -123,10 +123,17 @@ class Client:
         if call.index % 50 == 2:
             self.fetch_all_legs(call)
             for leg_call_id in call.get_call_ids():
-                self._send(call.index, "delete",
-                           f"DELETE /v1/calls/{quote(leg_call_id)}?include_kept=true&include_other_call=true")
+                self._delete_leg(call, leg_call_id)
             self._fetch_leg(call, call_id)
             self._search_call(call, "search_deleted")
+
+    def _delete_leg(self, call: Call, call_id: str) -> None:
+        """CallCheck reports a refusal that no fault explains."""
+        request = f"DELETE /v1/calls/{quote(call_id)}?include_kept=true"
+        answer = self._send(call.index, "delete", request)
+        error = self._record.read_json(answer).get("error") if answer.status == 409 else None
+        if error == "call_may_include_other_call":
+            self._send(call.index, "delete", f"{request}&include_other_call=true")
 
     def _search_call(self, call: Call, operation: str) -> None:
         key, number = random.choice([("from", call.get_caller_number()), ("to", call.get_callee_number())])

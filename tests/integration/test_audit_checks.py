@@ -213,6 +213,7 @@ CASES = [
     ("valid_token_refused", [*SEALED, Answer("signaling_dump", 401)], {}),
     ("scope_exceeded", [*SEALED, Answer("signaling_dump", 200, build_pcapng([RELAY_PACKET]))], {}),
     ("deleted_call_returned", [*SEALED, Answer("delete", 200), *SEALED], {}),
+    ("unexplained_refusal", [*SEALED, Answer("delete", 409, {"error": "call_may_include_other_call"})], {}),
     ("wrong_search_result", [*SEALED, Answer("search", 200, {"calls": []})], {}),
     ("download_not_logged", SEALED + SEALED, {"logged_counts": (1, 2)}),
     ("action_not_logged", SEALED + SEALED, {"logged_counts": (2, 1)}),

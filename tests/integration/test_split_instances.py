@@ -60,6 +60,16 @@ def test_retry_resumes_a_rejected_call(tmp_path, status, to_number):
     capture.assert_dumps(tmp_path)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_retry_from_another_address_has_one_dump(tmp_path):
+    capture = LabelledCapture()
+    reject_dialog(make_dialog(capture, "call"), 503)
+    retry = make_dialog(capture, "call", OTHER_CALLER)
+    establish_dialog(retry, 10, 15)
+    retry.send_bye(15.01)
+    capture.assert_dumps(tmp_path, allow_gaps=True)
+
+
 def test_retry_at_another_node_resumes_a_rejected_call(tmp_path):
     capture = LabelledCapture()
     reject_dialog(make_dialog(capture, "call"), 503)

@@ -22,7 +22,8 @@ ETHERNET_HEADER_SIZE = 14
 FILTERS = {"messages": draw_message_filter, "packets": draw_packet_filter,
            "directions": draw_direction_filter, "intervals": draw_interval_filter}
 # One of each kind. See journal/unreported-losses.md.
-OPEN_FAILURES = {("server", "reused", "intervals", 28)}
+OPEN_FAILURES = {("server", "reused", "intervals", 28), ("relay", "reused", "packets", 338),
+                 ("server", "unique", "packets", 60), ("relay", "unique", "packets", 368)}
 
 
 def is_undecidable(manifest, has_own_flow):
@@ -59,7 +60,8 @@ def find_violations(directory, flows=()):
 REGRESSIONS = {("server", "reused", "messages", 41), ("server", "reused", "intervals", 75),
                ("server", "reused", "intervals", 19), ("relay", "reused", "intervals", 35),
                ("relay", "reused", "intervals", 40), ("relay", "reused", "messages", 65),
-               ("relay", "reused", "messages", 84), ("relay", "reused", "packets", 54)}
+               ("relay", "reused", "messages", 84), ("relay", "reused", "packets", 54),
+               ("server", "reused", "packets", 165)}
 REGRESSIONS |= {("relay", identifiers, removal, seed) for identifiers, removal, seeds in [
     ("reused", "messages", [40, 66, 75, 96, 121, 140, 308]),
     ("reused", "packets", [14, 56, 59, 84, 95, 97, 290, 296, 312]),

@@ -13,7 +13,8 @@ class AnnouncedParts {
   void add_deletion(const pb::Manifest& deleted, const DeletionRemainder& remainder) {
     deleted_ids_.insert(deleted.id());
     announced_ids_.insert(remainder.call_ids.begin(), remainder.call_ids.end());
-    if (remainder.may_have_later_part) open_end_ = std::min(open_end_, deleted.end());
+    if (remainder.may_have_later_part && deleted.end_reason() != "bye")
+      open_end_ = std::min(open_end_, deleted.end());
   }
 
   // False for a deleted part, and for a manifest that does not state that it may be a part of another call.

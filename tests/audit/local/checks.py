@@ -149,7 +149,7 @@ class PersistentCallCheck(CallCheck):
         call_ids = set(self._call.get_call_ids())
         seal_end = min((answer.end for answer in self._lookups if answer.status in (200, 410)), default=1e9)
         deletions = self._select_answers("delete")
-        is_deleted = (len({answer.request for answer in deletions}) == len(call_ids)
+        is_deleted = (len({answer.request.partition("?")[0] for answer in deletions}) == len(call_ids)
                       and any(answer.status == 200 for answer in deletions))
         for answer in self._select_answers("search", "search_deleted", "later_search"):
             body = self._record.read_json(answer)

@@ -34,8 +34,7 @@ class PersistentClient(Client):
 
     def _delete_call(self, call: Call) -> None:
         for call_id in call.get_call_ids():
-            self._send(call.index, "delete",
-                       f"DELETE {get_call_path(call_id)}?include_kept=true&include_other_call=true")
+            self._delete_leg(call, call_id)
 
     def follow_to_end(self, call: Call) -> Session:
         call_id = call.get_call_ids()[0]

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/api/api_fixture.h"
 
 namespace callcap::test {
@@ -91,8 +93,24 @@ TEST_F(RelatedCallsTest, DeletionStatesThatACallWithoutAnEndCanContinue) {
   for (pb::Manifest& call : index.calls) call.add_gaps()->mutable_range()->set_end(call.end() + kMinute);
   index.calls[0].set_end_reason("capture_lost");
   index.calls[1].set_end_reason("bye");
+  index.calls[1].mutable_gaps()->rbegin()->set_reason("ambiguous");
   EXPECT_EQ(request_json("/v1/calls/call1", 200, "DELETE")["may_have_later_part"], true);
   EXPECT_EQ(request_json("/v1/calls/call2", 200, "DELETE")["may_have_later_part"], false);
+}
+
+TEST_F(RelatedCallsTest, DeletionStatesThatACallCanContinueAfterItsByeAndAnOutage) {
+  pb::ManifestGap& gap = *index.calls[0].add_gaps();
+  gap.set_reason("node_down");
+  gap.mutable_range()->set_end(index.calls[0].end() + kMinute);
+  index.calls[0].set_end_reason("bye");
+  EXPECT_EQ(request_json("/v1/calls/call1", 200, "DELETE")["may_have_later_part"], true);
+}
+
+// The outage and the request can follow the deletion, so nothing can announce that part.
+TEST_F(RelatedCallsTest, KnownIssueDeletionOfACompleteCallAnnouncesNoLaterPart) {
+  index.calls[0].set_end_reason("bye");
+  const Json answer = request_json("/v1/calls/call1", 200, "DELETE");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer["may_have_later_part"], true), "may_have_later_part");
 }
 
 TEST_F(RelatedCallsTest, DeletionOfWhatMayBeTwoCallsNeedsAParameter) {
