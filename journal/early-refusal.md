@@ -30,16 +30,29 @@ The engine examines a UDP datagram before it logs it, and logs a `SkippedMessage
 
 ## Results
 
-`proxy_benchmark` gives the capture thread's cost of one call of the default mix, with 20.5 packets, on a loaded machine:
+`proxy_benchmark` gives the capture thread's cost of one call of the default mix, with 20.5 packets. Two runs at a quarter of its size, on an idle machine:
 
-| Call | CPU time | Log bytes | Records |
+| Call | CPU time, µs | Log bytes | Records |
 |---|--:|--:|--:|
-| Admitted | 285 µs | 12,277 | 9.1 |
-| Shed, with its legs | 216 µs | 12,167 | 2.7 |
-| Refused early, with the whole SIP parser | 35 µs | 698 | 1.3 |
-| Refused early | 30 µs | 698 | 1.3 |
+| Admitted | 243; 248 | 12,148 | 9.1 |
+| Shed, with its legs | 183; 185 | 12,047 | 2.7 |
+| Refused early | 27; 29 | 615 | 1.3 |
 
-`tests/simulation/test_proxy_overload.py` charges these costs in simulated time.
+On a loaded machine, scanning for the Call-ID instead of parsing each message took the last figure from 35 to 30 µs.
+
+One live proxy got 50 s of calls that talk for 3 s, with no sniffer on its relays and gateways. One run each on 32 idle virtual CPUs, with all data in `/dev/shm`. The loads at 7,200 and 17,100 calls/s
+imply 290 µs per admitted call and 32 µs per refused one, so shedding starts at about 2,600 calls/s.
+
+| Calls/s | Signaling ring | Of 2,000 sampled calls: exact; not captured | Dropped packets | Largest publish lag | Latest seal | Cores of one index replica |
+|--:|--:|---|--:|--:|--:|--:|
+| 7,200 | 128 MiB | 675; 1,325 | 0 | 7 s | 47 s | 1.3 |
+| 17,100 | 256 MiB | 188; 1,812 | 0 | 7 s | 47 s | 3.3 |
+| 26,300 | 1 GiB | 30; 1,970 | 0 | 17 s | 51 s | 4.1 |
+| 35,300 | 512 MiB | **None was exact** | Over 10 million | 49 s | 60 s | 4.7 |
+
+No process crashed. At 26,300 calls/s the backlog filled the 2 GiB for moved packets and stayed there, so that rate is the limit.
+
+`tests/simulation/test_proxy_overload.py` charges an eleventh for a skipped packet, in simulated time. Without early refusal, none of its 212 admitted calls was exact at 10 times the capacity.
 
 ## Wrong guesses
 
@@ -57,3 +70,6 @@ can get a needless `ambiguous` gap: 128 of 1,046 calls at twice the capacity, wi
 Compact bindings would need the offer, the answer and the end of each call, which is most of a leg.
 
 A node that carries media never refuses early, because it would lose the filters for the RTP of shed calls.
+
+Beyond the limit, a loss makes itself worse: the BYE of a call whose INVITE was dropped gets a leg, and is admitted. Sealing a shed call costs an index replica about 150 µs, which is five times
+what it costs the proxy.

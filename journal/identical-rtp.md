@@ -26,3 +26,5 @@ rules withheld all audio that a B2BUA forwarded unchanged between legs without a
 
 `test_split_identical_rtp.py` has 96 combinations of layout, link, shared port, callee and call interval. 44 failed before. After the changes that
 the two recordings suggested, 18 still failed, all on a tap: with an echo on a shared port, or a caller behind a NAT.
+
+The fix has been checked on recordings and generated traffic, but not behind a running Asterisk: neither Debian 12 nor conda-forge has a package.

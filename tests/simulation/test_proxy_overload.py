@@ -51,3 +51,9 @@ def test_media_of_a_refused_call_gives_no_other_call_a_gap(tmp_path):
     scenario = SCENARIO | {"capture_gateways": False, "duration_seconds": 10}
     effects = run_plan(scenario, 4, tmp_path)["effects_on_untouched_calls"]
     assert not [effect for effect in effects if "ambiguous gap" in effect]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in docs/known-issues.md")
+def test_admitted_calls_are_exact_at_25_times_the_capacity(tmp_path):
+    result = run_plan(SCENARIO | {"duration_seconds": 20}, 25, tmp_path)
+    assert not [violation for violation in result["violations"] if violation.startswith("needless_gap")]

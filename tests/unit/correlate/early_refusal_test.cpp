@@ -32,19 +32,28 @@ TEST(EarlyRefusal, LogLacksThePacketsAndReplaysToTheSameState) {
     EXPECT_EQ(records[index].SerializeAsString(), proxy.records.at(index).SerializeAsString());
 }
 
-TEST(EarlyRefusal, ShortStreamOfARefusedCallDoesNotJoinThePreviousCallOnItsPorts) {
+// The caller of the admitted call is silent, and a short stream reaches its ports just after its end.
+CallResult check_call_before_short_stream(bool has_refused_call) {
   Fabric fabric;
   Call admitted = make_call(1);
   admitted.callee.address = *parse_ip_address(kCarrier);
-  Call refused = admitted;
-  refused.id = "refused";
-  fabric.send_call(1, 6, admitted, 100);
-  fabric.start_call(6.1, refused);
-  fabric.send_rtp(6.5, 6.7, get_caller_route(refused), 200, refused.id);
+  Call next = admitted;
+  next.id = "next";
+  fabric.start_call(1, admitted);
+  fabric.send_rtp(1.4, 5, get_callee_route(admitted), 100, admitted.id);
+  fabric.end_call(6, admitted);
+  if (has_refused_call) fabric.start_call(6.05, next);
+  fabric.send_rtp(6.4, 6.5, get_caller_route(next), 200, next.id);
   fabric.run_until(3);
   fabric.get_node(kProxy).engine->set_admission(0, 100, "capture_thread", /*refuses_early=*/true);
   fabric.run_until(60);
-  const CallResult result = fabric.check_call(admitted);
+  return fabric.check_call(admitted);
+}
+
+TEST(EarlyRefusal, ShortStreamOfARefusedCallDoesNotJoinThePreviousCallOnItsPorts) {
+  // Without any other call, the stream is the admitted call's.
+  ASSERT_GT(check_call_before_short_stream(/*has_refused_call=*/false).foreign_count, 0);
+  const CallResult result = check_call_before_short_stream(/*has_refused_call=*/true);
   EXPECT_GT(result.captured_count, 0);
   EXPECT_EQ(result.foreign_count + result.lost_count + result.withheld_count, 0);
 }

@@ -27,6 +27,18 @@ TEST_F(IndexKnownIssueTest, SilentHeldCallThatEndsWithoutAByeIsNotSealedWithinAM
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(manifest.state(), pb::Manifest::SEALED), "SEALED");
 }
 
+TEST_F(IndexKnownIssueTest, KnownIssueSilentCallIsSealedBeforeItsMediaResumes) {
+  const TestLeg leg = make_leg("call");
+  publish_records(
+      {leg.make_state("proxy", leg.start + kSecond), leg.make_fragment("relay", cluster->get_time())});
+  cluster->run_for(kMinute);
+  const pb::Manifest::State silent_state = find_call("call").state();
+  publish_records({leg.make_fragment("relay", cluster->get_time())});
+  cluster->run_for(kSliceDuration);
+  EXPECT_EQ(find_call("call").state(), pb::Manifest::NOT_YET_SEALED);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(silent_state, pb::Manifest::NOT_YET_SEALED), "silent_state");
+}
+
 TEST_F(IndexKnownIssueTest, UnsealedCallGainsAGapIfTwoOfItsReplicasLoseTheirDisks) {
   cluster->run_for(kMinute);
   publish_call(make_leg("call"));
