@@ -32,10 +32,9 @@ class Report:
             for category, count in sorted(self.calls_by_category.items())
             if category not in BOUNDED_CATEGORIES
         ]
-        if counts["in_gap"] > MAX_SHARE_IN_GAPS * counts["observations"]:
-            failures.append(
-                f"{counts['in_gap'] / counts['observations']:.3%} of the observations are in gaps"
-            )
+        in_gap_count = counts["in_gap"] + counts["handover_in_other_gap"]
+        if in_gap_count > MAX_SHARE_IN_GAPS * counts["observations"]:
+            failures.append(f"{in_gap_count / counts['observations']:.3%} of the observations are in gaps")
         if self.calls_by_category["missed_fault"] > MAX_MISSED_FAULT_SHARE * counts["audio_faults"]:
             failures.append(
                 f"{self.calls_by_category['missed_fault']} of {counts['audio_faults']} faults missed"

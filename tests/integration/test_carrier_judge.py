@@ -268,6 +268,7 @@ def test_seal_time_and_last_unsealed_answer_are_checked(
     [
         ({"in_gap": 100, "unlabelled": 10}, {"in_gap": 5, "missed_fault": 1}, 0),
         ({"in_gap": 101}, {}, 1),
+        ({"in_gap": 100, "handover_in_other_gap": 1}, {}, 1),
         ({"unlabelled": 11}, {}, 1),
         ({}, {"missed_fault": 2}, 1),
         ({}, {"foreign_packet": 1, "silent_loss": 1, "false_finding": 1}, 3),

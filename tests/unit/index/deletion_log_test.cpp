@@ -219,6 +219,19 @@ TEST_F(DeletionLogTest, DeletionAndRestartWithoutARebootNeedNoOtherNode) {
   expect_all_decisions();
 }
 
+TEST_F(DeletionLogTest, ReplicasThatRebootTogetherWaitForTheObservers) {
+  store_calls();
+  for (const char* name : {"proxy", "relay"}) cluster->set_node_isolated(name, true);
+  delete_keep_and_revoke();
+  restart_with_disks(take_snapshots(replicas));
+  cluster->run_for(kMinute);
+  EXPECT_TRUE(absl::IsUnavailable(find_calls("call0").status()));
+
+  for (const char* name : {"proxy", "relay"}) cluster->set_node_isolated(name, false);
+  for (const std::string& name : replicas) wait_until_ready(name);
+  expect_all_decisions();
+}
+
 TEST_F(DeletionLogTest, LogOfSeveralPagesIsReplayed) {
   store_calls();
   pb::DeletionLogBatch batch;
