@@ -162,9 +162,14 @@ bool is_fallback_candidate(SourceKind source, const Facts& call, std::span<const
       std::ranges::any_of(all_facts, has_second_stream))
     return true;
   // Many parties announce one private address. A relay's output is not of a call that has only its
-  // destination, has another stream to it, and is no candidate for the input.
+  // destination and is no candidate for the input, if that call has another stream to it, or a candidate for
+  // the input holds both addresses.
+  const auto can_own_both_hops = [](const Facts& other) {
+    return is_holder(other) && other.address == AddressMatch::kBoth && !has_no_claim_on_source(other);
+  };
   if (source == SourceKind::kSamePackets && call.lineage == Lineage::kUnrelated &&
-      call.address == AddressMatch::kPeerOnly && is_second_stream(call))
+      call.address == AddressMatch::kPeerOnly &&
+      (is_second_stream(call) || std::ranges::any_of(all_facts, can_own_both_hops)))
     return false;
   return !has_released_address(call) && call.timing != Timing::kBeforeCall &&
          !is_copy_of_other_call(source, call);

@@ -329,6 +329,11 @@ Candidate inspect_candidate(const RangeContext& context, const RangeSource& sour
   if (facts.address == AddressMatch::kHost &&
       goes_to_peer_of_other_call(context, matches, evaluation.matches))
     facts.address = AddressMatch::kLocalOnly;
+  // The answer to an offer does not announce the port of a forwarded stream while another call holds it.
+  if (facts.address == AddressMatch::kOffer && source.evidence == Evidence::kForwardedCopy &&
+      lineage == Lineage::kUnrelated && std::ranges::none_of(matches, &BindingMatch::has_local_address) &&
+      has_current_pair(evaluation.matches))
+    facts.address = AddressMatch::kPeerOnly;
   if (call_count > kMaxUnsharedCount && facts.address < AddressMatch::kHost) return candidate;
   if (facts.address == AddressMatch::kOffer && facts.timing == Timing::kDuringCall && !source.exists() &&
       is_sent_by_call_with_unknown_peer(matches, evaluation.matches))
