@@ -45,7 +45,7 @@ constexpr Route kRoutes[] = {
     {"GET", "v1/calls/*/dtmf", pb::Token::MEDIA, handle_call<list_dtmf_events>},
     {"GET", "v1/calls/*/messages", pb::Token::SIGNALING, handle_call<get_messages>, "provisional"},
     {"POST", "v1/calls/*/keep", pb::Token::ADMIN, handle_call<keep_call>},
-    {"DELETE", "v1/calls/*", pb::Token::ADMIN, handle_call<delete_call>, "include_kept"},
+    {"DELETE", "v1/calls/*", pb::Token::ADMIN, handle_call<delete_call>, "include_kept include_other_call"},
     {"GET", "v1/export", pb::Token::SIGNALING, export_calls,
      "since until on time_zone follow cursor format page_size"},
     {"GET", "v1/stats", pb::Token::SIGNALING, get_statistics,

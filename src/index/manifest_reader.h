@@ -13,6 +13,8 @@ class ManifestReader {
 
   // Fails if none of `shards` has a quorum.
   Task<StatusOr<CoverageSnapshot>> read_coverage(std::set<std::string> keys, ShardMask shards);
+  // Has an entry for each of `nodes`.
+  Task<StatusOr<ProgressByNode>> read_progress(std::set<std::string> nodes);
 
   // Returns the calls that have one of `legs`, and calls that share a reused LegId with those. Reads coverage
   // only if `known_coverage` is not sufficient. `leg_rows` are the rows of `legs`, if the caller has read
@@ -22,6 +24,9 @@ class ManifestReader {
                                                         std::optional<RowSet> leg_rows = std::nullopt);
   Task<StatusOr<std::vector<EvaluatedCall>>> read_calls(std::vector<LegId> legs,
                                                         std::optional<RowSet> leg_rows = std::nullopt);
+
+  // Returns the rows of the legs with one Call-ID.
+  Task<RowSet> read_call_id_rows(uint64_t call_id_hash);
 
  private:
   Task<RowSet> read_linked_legs(std::vector<std::string> keys, std::optional<RowSet> key_rows);

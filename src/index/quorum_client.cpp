@@ -10,6 +10,7 @@
 #include "index/search_terms.h"
 #include "index/witness_choice.h"
 #include "index/write_marks.h"
+#include "records/conversions.h"
 #include "runtime/synchronization.h"
 
 namespace callcap {
@@ -96,6 +97,20 @@ std::vector<pb::Row> RowSet::get_unreplicated_rows() const {
     if (!row.unreplicated_values.empty()) result.push_back(make_row(key, row.unreplicated_values));
   }
   return result;
+}
+
+std::vector<const pb::Record*> RowSet::parse_records(google::protobuf::Arena& arena) const {
+  std::vector<const pb::Record*> records;
+  for (const auto& [key, row] : rows) {
+    const pb::LegId leg = to_proto(parse_leg_key(key));
+    for (const std::string_view value : split_values(row.values)) {
+      auto* record = google::protobuf::Arena::CreateMessage<pb::Record>(&arena);
+      if (!record->ParseFromArray(value.data(), value.size())) continue;
+      *record->mutable_leg() = leg;
+      records.push_back(record);
+    }
+  }
+  return records;
 }
 
 template <typename Response>
@@ -240,8 +255,8 @@ Task<ShardFailures> QuorumClient::write_rows(std::vector<pb::Row> rows, ShardMas
   for (const pb::Row& row : rows) shards |= get_target_shards(row.key(), coverage_shards);
   auto answers = co_await send_rows(rows, shards, /*awaits_witnesses=*/false);
   // The rows are sent again, because a replica can have restarted on an earlier disk since it answered.
-  if (const ShardMask unwitnessed =
-          co_await find_unwitnessed_shards(answers, shards & ~answers.failures.shards)) {
+  const ShardMask unwitnessed = co_await find_unwitnessed_shards(answers, shards & ~answers.failures.shards);
+  if (unwitnessed != 0) {
     const auto witnessed = co_await send_rows(rows, unwitnessed, /*awaits_witnesses=*/true);
     answers.failures.add_failures(witnessed.failures);
   }
@@ -251,9 +266,14 @@ Task<ShardFailures> QuorumClient::write_rows(std::vector<pb::Row> rows, ShardMas
     std::ranges::move(make_log_entries({row.key(), row.values()}, context_.clock.get_time()),
                       std::back_inserter(entries));
   }
+  ShardMask logged_shards = 0;
+  for (const pb::DeletionLogEntry& entry : entries) logged_shards |= get_row_shards(entry.key());
   if (const Status status = co_await log_entries(context_, std::move(entries), answers.answering_nodes);
       !status.ok())
     answers.failures.add_failures({shards, status});
+  // Replicas whose witnesses confirm their disks do not wait for the log.
+  if ((logged_shards & ~unwitnessed) && are_witnesses_required())
+    co_await send_rows({}, logged_shards & ~unwitnessed, /*awaits_witnesses=*/true);
   if (session_failures_) session_failures_->add_failures(answers.failures);
   co_return answers.failures;
 }

@@ -223,6 +223,14 @@ void add_parentless_leg(TrackerState& state, Leg& leg, const SipEvent& event, co
   report_parentless_leg(state, leg, event.hop);
 }
 
+// No sniffer may find the parent, as after its removal or a long partition.
+void publish_named_parents(TrackerState& state, const Leg& leg, const InviteKeys& keys) {
+  for (const LinkKey& key : keys.parent_keys) {
+    if (key.call_id_hash != 0 && key.call_id_hash != leg.id.call_id_hash && !key.is_placeholder)
+      publish_internal_link(state, leg.id, {key.call_id_hash}, kNamedParentEvidence);
+  }
+}
+
 void link_new_leg(TrackerState& state, Leg& leg, const SipEvent& event, const InviteKeys& keys) {
   // The call that it continues decides the admission, also if only another node knows that call.
   leg.is_refusable &= keys.replaced_dialog.empty();
@@ -248,6 +256,8 @@ void link_new_leg(TrackerState& state, Leg& leg, const SipEvent& event, const In
   }
   if (event.hop.is_sent_locally() && leg.parents.empty()) add_parentless_leg(state, leg, event, keys);
   if (keys.replaced_dialog.empty()) link_returned_leg(state, leg, event, keys);
+  if (leg.ancestry.depth == 0 && leg.admission != Admission::kShed && !event.hop.source.is_other_node())
+    publish_named_parents(state, leg, keys);
   if (const Leg* joined = find_named_dialog(state, keys.related_dialog))
     relate_legs(state, leg, *joined, "conference");
   for (const Leg* referrer : state.legs.get_link_index().find_legs(
@@ -357,7 +367,12 @@ void retry_child_links(TrackerState& state, const Leg& parent) {
 void link_legs(TrackerState& state, Leg& child, Leg& parent, std::string_view evidence) {
   if (child.ancestry.depth > 0 || !child.parents.empty() || parent.ancestry.root == child.id) return;
   inherit_identity(state, child, parent);
+  const size_t first_index = state.output.records.size();
   publish_link(state, child, parent, pb::LinkRecord::PARENT, evidence);
+  // The next call with the LegId can prove to have begun at any time after the parent's last HEP copy.
+  if (!parent.is_started_by_copy) return;
+  for (pb::Record& record : std::span(state.output.records).subspan(first_index))
+    record.set_time(std::min(record.time(), std::max(parent.last_signaling_time, child.start)));
 }
 
 void link_to_parent(TrackerState& state, Leg& leg, Leg& parent, const LinkKey& key) {
