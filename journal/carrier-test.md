@@ -157,3 +157,12 @@ after 73 s. It no longer gets that stream, but its gap still postpones its end.
 
 A stale sender stays withheld if it fits the port's next call too and that call's party is silent. Its gap can then hide that call's fault.
 A stale sender that follows a floating address to the new owner is in an `address_moved` gap.
+
+## 100,000 calls on one machine
+
+A round takes 3.5 minutes and 4.1 CPU minutes. The machine had a load of 60 to 300 from other work.
+
+| Build | Seeds | Calls | Foreign packets | Silent loss | Other | Observations in gaps, and with those of two calls |
+|---|---|--:|---|---|---|---|
+| 278dc57 | 61001-61040 | 100,000 | [1 call](bugs/relay-rewrites-stale-report.md) | The other call of that packet, and 7 [handovers](relaxed-checks.md#a-handover-in-the-other-calls-gap) | 1 call with two dumps, 1 seal after 65 s, 7 calls with false findings | 0.026%, 0.045% |
+| 202b5b5 | 62001-62010 | 25,000 | 0 | [1 call](bugs/stale-sender-beside-next-call.md) | 5 calls with false findings | 0.036%, 0.057% |

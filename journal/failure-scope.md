@@ -70,3 +70,9 @@ A new sender after the call's end has no other evidence than that no call follow
 | Ask every sniffer in one site of up to 64, and otherwise withhold it | Chosen. It replaces the rule for proxies in other sites |
 
 A dead relay can now give a gap to a call that never passed it, if that call has such a stream. Two tests expected the complete dump there, and now expect the gap.
+
+## Calls that share a private address
+
+With one proxy down, seeds 1 to 6 of the simulation's scenario (with `clock_spread_ms` 80) affected 9 of 5,739 untouched calls, 0.157%, as live. In 7, a relay sent a withheld packet of the dead proxy's call to the private address in its SDP,
+and a call with that address and no stream yet got the gap too. Such a call is now no candidate if a candidate for the input holds both addresses. That leaves 2 on those seeds, and 1 of 5,891 on seeds 7 to 12: 0.026% in all.
+The two that were traced are the previous call on a port of the dead proxy's call. The live run was not repeated, and its late seals are still not traced.

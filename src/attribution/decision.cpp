@@ -154,9 +154,10 @@ bool eliminates_unknown_call(const RangeEvidence& evidence, const Facts& call) {
 // The rules rank a call that holds an address below others, but only a copy of another call's packets shows
 // that the range is not its own.
 bool is_fallback_candidate(SourceKind source, const Facts& call, std::span<const Facts> all_facts) {
-  // A relay outside the cluster can forward a stale sender beside the next call on the same addresses.
+  // A stale sender can run beside the next call's party, from its host or through a relay outside the
+  // cluster.
   const auto has_second_stream = [](const Facts& other) {
-    return is_holder(other) && other.address == AddressMatch::kBoth && is_second_stream(other);
+    return is_holder(other) && other.address >= AddressMatch::kHost && is_second_stream(other);
   };
   if (source == SourceKind::kNone && call.address == AddressMatch::kBoth &&
       std::ranges::any_of(all_facts, has_second_stream))

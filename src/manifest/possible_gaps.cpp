@@ -47,6 +47,8 @@ std::vector<pb::ManifestGap> find_hiding_outages(const Call& call, const CallEnd
   for (const NodeOutages& outages : all_outages)
     hidden_leg_times.add_ranges(find_signaling_outages(outages, coverage));
   const RangeSet move_times = find_possible_move_times(call, end, coverage);
+  const RangeSet media_times =
+      manifest.streams().empty() ? RangeSet() : RangeSet(TimeRange{call.get_start(), kMaxTimestamp});
 
   std::vector<pb::ManifestGap> gaps;
   for (const NodeOutages& outages : all_outages) {
@@ -63,6 +65,9 @@ std::vector<pb::ManifestGap> find_hiding_outages(const Call& call, const CallEnd
         part = "the media of an attempt or hop that another outage hides";
       } else if (overlaps_outage(move_times)) {
         part = "an address of the call";
+      } else if (overlaps_outage(media_times) &&
+                 find_traffic(coverage.at(outages.node)) != pb::Coverage::MEDIA) {
+        part = "a stale sender of the call, from a relay outside the cluster";
       }
       if (!part || gap_ranges.contains_range(outage)) continue;
       // An outage with several causes has the reason of one.

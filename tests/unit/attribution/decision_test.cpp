@@ -160,6 +160,27 @@ TEST(DecisionTest, OneSharedAddressAloneEliminatesNobody) {
   EXPECT_EQ(outcome.remaining_mask, 0b1);
 }
 
+TEST(DecisionTest, EndedCallWithBothAddressesGetsAGapForASecondStreamFromTheHostOfTheNextCall) {
+  const CandidateFacts ended = {Lineage::kUnrelated, AddressMatch::kBoth, Timing::kAfterEnd,
+                                Exclusivity::kUnknown, Lifetime::kStopped};
+  const CandidateFacts next = {Lineage::kUnrelated, AddressMatch::kHost, Timing::kDuringCall,
+                               Exclusivity::kSecondStream, Lifetime::kLastsWithCall};
+  const Decision decision = decide_owner({SourceKind::kNone, Completeness::kAllNodes, {{ended}, {next}}});
+  EXPECT_FALSE(decision.owner);
+  EXPECT_EQ(decision.remaining_indexes.size() + decision.fallback_indexes.size(), 2);
+}
+
+TEST(DecisionTest, WithheldCopyGivesNoGapToACallThatSharesOnlyItsDestination) {
+  const CandidateFacts other = {Lineage::kUnrelated, AddressMatch::kPeerOnly};
+  const auto count_fallback_candidates = [&](Lineage lineage) {
+    const CandidateFacts holder = {lineage, AddressMatch::kBoth, Timing::kDuringCall};
+    return decide_owner({SourceKind::kSamePackets, Completeness::kUnknown, {{holder}, {other}}})
+        .fallback_indexes.size();
+  };
+  EXPECT_EQ(count_fallback_candidates(Lineage::kUnknown), 0);
+  EXPECT_EQ(count_fallback_candidates(Lineage::kUnrelated), 1);
+}
+
 TEST(DecisionTest, EliminatedHolderGetsAGapUnlessAnotherCallExplainsTheRange) {
   const CandidateFacts holder = {Lineage::kUnrelated, AddressMatch::kPeerOnly, Timing::kDuringCall,
                                  Exclusivity::kSecondStream};

@@ -436,6 +436,19 @@ TEST_F(ManifestTest, OneMissingSequenceNumberGivesGapOnlyOnStandbyWithoutCoverag
   EXPECT_THAT(describe_gaps(build_single_manifest()), ElementsAre("other node_down 10 20"));
 }
 
+TEST_F(ManifestTest, MediaLossOfAnotherGatewayIsAPossibleGapOfACallThatCanHaveAStaleSender) {
+  add_answered_call(30);
+  add_bye(30);
+  pb::Loss& loss = *coverage["other"].entries.front().add_losses();
+  *loss.mutable_range() = to_proto(TimeRange{get_time(32), get_time(35)});
+  loss.set_reason("capture_overflow");
+  set_traffic("other", pb::Coverage::SIP);
+  EXPECT_THAT(describe_possible_gaps(), IsEmpty());
+  add_rtp_stream("gateway", 1400, 0);
+  EXPECT_THAT(describe_possible_gaps(), ElementsAre("other capture_overflow 32 35"));
+  EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
+}
+
 TEST_F(ManifestTest, PacketThatTheSenderOfAHopLacksIsAPossibleGapOfARelayThatIsDown) {
   add_answered_call(30);
   add_bye(30);
