@@ -62,5 +62,5 @@ A relay's report from a port that it disclosed 2 s later was the silent loss of 
 ## A sender's last report
 
 An RTCP BYE follows its sender's last RTP packet within a packet interval, so that RTP had stopped and proved nothing. If another call had the port by then, the report was withheld although its RTP was not.
-A report within 0.1 s to the same ports now has the owner of that RTP, unless a call obtained an address in that time. On round 60001, that and the rules for [unreported losses](unreported-losses.md#further-media-causes)
+A report within 0.2 s to the same ports now has the owner of that RTP, unless a call obtained an address in that time. On round 60001, that and the rules for [unreported losses](unreported-losses.md#further-media-causes)
 together made six more calls exact and one less, and changed the observations in gaps from 904 to 903.

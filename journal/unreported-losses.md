@@ -52,5 +52,5 @@ Seeds 100 to 399 had three more kinds, in attribution. Of 28 such inputs, 20 now
 |---|---|---|
 | A short call without a captured end takes the media of another party | A stream within 3 s of the SDP needed no confirmation. On a relay, one side with equal addresses confirmed the other | New RTP from another party on any port of the call waits for a message of the call, if the earlier party had sent to that port and no SDP followed |
 | An offer without a final response takes media that starts seconds later | Only an offer that had timed out was in doubt | Media that starts over 3 s after an offer waits until a message ends that |
-| An ended call takes one direction that restarts 0.45 s after its BYE | Only a pause of 0.5 s counted | After 0.2 s the timing is unknown, unless another call holds an address. Without that condition, 3 of 24 random mixes exceeded 0.1% in gaps |
+| An ended call takes one direction that restarts 0.45 s after its BYE | Only a pause of 0.5 s counted | After 0.4 s the timing is unknown, unless another call holds an address. Without that condition, 3 of 24 random mixes exceeded 0.1% in gaps |
 | A call keeps a former port, although the next call has its other one | Its open binding showed that it went on | Only until another call obtains that binding's port |

@@ -176,6 +176,11 @@ Timing CandidateInspector::find_timing(bool follows_other_call) const {
       context_.run_start < call_start - kTimeTolerance && !lasts_with_delayed_call(context_, best_);
   if (follows_other_call || (is_older && (key_.has_ssrc() || address_ != AddressMatch::kBoth)))
     return Timing::kBeforeCall;
+  // A clock error explains such a lead only if no binding of the addresses' previous call is missing.
+  const Timestamp first_time = key_.has_ssrc() ? context_.run_start : context_.start;
+  if (first_time < call_start && !binding.hep.is_copy() &&
+      !context_.coverage.has_all_bindings({first_time - kTimeTolerance, call_start}))
+    return Timing::kUnknown;
 
   const auto is_ended_by_later_message = [](const BindingMatch& match) {
     return match.is_current() && match.binding->is_ended_by_message;

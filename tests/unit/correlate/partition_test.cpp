@@ -1,5 +1,6 @@
 // The peer updates of one node are delayed for minutes or hours. Once they arrive, every call is complete.
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "unit/correlate/fabric.h"
@@ -84,6 +85,55 @@ TEST(Partition, LateBindingThatSplitsAReportedRangeDoesNotCountItsPacketsAgain) 
     packet_count += record.stream().packet_count();
   EXPECT_EQ(packet_count, 600);
 }
+
+// The relay knows `next` from its control, and is cut off from the only nodes that know `call`. The parameter
+// is the time from the last packet of `call` to the offer of `next`, in milliseconds.
+class ShortCallPartitionTest : public ::testing::TestWithParam<int> {};
+
+TEST_P(ShortCallPartitionTest, CallKeepsItsStreamThatStopsJustBeforeTheNextOffer) {
+  Fabric fabric;
+  fabric.send_call(1, 3, make_call(3), 30);
+  const Call call = make_call(1);
+  Call next = make_call(2);
+  next.access = call.access;
+  next.core = call.core;
+  next.callee = call.callee;
+  fabric.start_call(10, call);
+  fabric.send_rtp(10.305, 10.45, get_caller_route(call), 10, call.id);
+  fabric.send_rtp(10.305, 10.45, get_callee_route(call), 11, call.id);
+  fabric.end_call(10.45, call);
+
+  const Hop control = {make_endpoint(kProxy, 21000), make_endpoint(kRelay, 22222)};
+  const auto send_command = [&](double time, char command, const Endpoint& party, std::string_view to_tag,
+                                const Endpoint& port) {
+    const std::string request = fmt::format("{0}1 {0}c0 {1} {2} {3} from-{1};1{4}", command, next.id,
+                                            format_ip_address(party.address), party.port, to_tag);
+    fabric.send_udp(time, {control}, as_bytes(request), next.id);
+    fabric.send_udp(time + 0.0006, {{control.destination, control.source}},
+                    as_bytes(fmt::format("{}1 {} {}\n", command, port.port, kRelay)), next.id);
+  };
+  const double start = 10.445 + GetParam() / 1000.0;
+  fabric.send_sip(start, next, SipStep::kInvite);
+  send_command(start + 0.0005, 'U', next.caller, "", next.core);
+  fabric.send_sip(start + 0.02, next, SipStep::kAnswer);
+  send_command(start + 0.0205, 'L', next.callee, " to-" + next.id + ";1", next.access);
+  fabric.send_sip(start + 0.03, next, SipStep::kAck);
+  fabric.send_rtp(start + 0.03, 20, get_caller_route(next), 20, next.id);
+  fabric.send_rtp(start + 0.03, 20, get_callee_route(next), 21, next.id);
+  fabric.end_call(20, next);
+  for (const std::string_view node : {kProxy, kGateway})
+    fabric.get_node(node).partition = {get_time(9.5), get_time(16)};
+  fabric.run_until(90);
+
+  for (const Call& checked : {call, next}) {
+    const CallResult result = fabric.check_call(checked);
+    EXPECT_EQ(result.foreign_count, 0) << checked.id;
+    EXPECT_EQ(result.lost_count, 0) << checked.id;
+    EXPECT_GT(result.captured_count, 0) << checked.id;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Milliseconds, ShortCallPartitionTest, ::testing::Values(20, 40, 55, 150));
 
 }  // namespace
 }  // namespace callcap::testing
