@@ -154,17 +154,23 @@ bool eliminates_unknown_call(const RangeEvidence& evidence, const Facts& call) {
 // The rules rank a call that holds an address below others, but only a copy of another call's packets shows
 // that the range is not its own.
 bool is_fallback_candidate(SourceKind source, const Facts& call, std::span<const Facts> all_facts) {
-  // A relay outside the cluster can forward a stale sender beside the next call on the same addresses.
+  // A stale sender can run beside the next call's party, from its host or through a relay outside the
+  // cluster.
   const auto has_second_stream = [](const Facts& other) {
-    return is_holder(other) && other.address == AddressMatch::kBoth && is_second_stream(other);
+    return is_holder(other) && other.address >= AddressMatch::kHost && is_second_stream(other);
   };
   if (source == SourceKind::kNone && call.address == AddressMatch::kBoth &&
       std::ranges::any_of(all_facts, has_second_stream))
     return true;
   // Many parties announce one private address. A relay's output is not of a call that has only its
-  // destination, has another stream to it, and is no candidate for the input.
+  // destination and is no candidate for the input, if that call has another stream to it, or a candidate for
+  // the input holds both addresses.
+  const auto can_own_both_hops = [](const Facts& other) {
+    return is_holder(other) && other.address == AddressMatch::kBoth && !has_no_claim_on_source(other);
+  };
   if (source == SourceKind::kSamePackets && call.lineage == Lineage::kUnrelated &&
-      call.address == AddressMatch::kPeerOnly && is_second_stream(call))
+      call.address == AddressMatch::kPeerOnly &&
+      (is_second_stream(call) || std::ranges::any_of(all_facts, can_own_both_hops)))
     return false;
   return !has_released_address(call) && call.timing != Timing::kBeforeCall &&
          !is_copy_of_other_call(source, call);
