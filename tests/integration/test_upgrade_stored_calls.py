@@ -40,13 +40,24 @@ def hash_packets_by_call(cluster):
         return dict(zip(call_ids, pool.map(hash_packets, call_ids)))
 
 
+def get_manifests(cluster):
+    return {call["id"]: json.loads(cluster.get_resource("index2", f"/v1/calls/{call['id']}").body)
+            for call in list_calls(cluster)}
+
+
 def hash_final_packets_by_call(cluster):
-    """A node that has stalled still adds packets to sealed calls."""
-    previous_hashes, hashes = None, hash_packets_by_call(cluster)
-    while hashes != previous_hashes:
+    """A node that has stalled still adds packets to sealed calls, but only to those with gaps."""
+    manifests, hashes = get_manifests(cluster), hash_packets_by_call(cluster)
+    for _ in range(4):
         time.sleep(MAX_PUBLICATION_SECONDS)
-        previous_hashes, hashes = hashes, hash_packets_by_call(cluster)
-    return hashes
+        later_hashes, later_manifests = hash_packets_by_call(cluster), get_manifests(cluster)
+        if later_hashes == hashes:
+            return hashes
+        for call_id in (call_id for call_id in hashes if later_hashes[call_id] != hashes[call_id]):
+            assert manifests[call_id]["gaps"], call_id
+            assert later_manifests[call_id]["revision"] != manifests[call_id]["revision"], call_id
+        manifests, hashes = get_manifests(cluster), hash_packets_by_call(cluster)
+    pytest.fail("the sealed dumps keep changing")
 
 
 def fetch_masked_dump(cluster, call_id):

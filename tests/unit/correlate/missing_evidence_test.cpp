@@ -658,7 +658,14 @@ TEST_F(UnusedProxyTest, AnOutageHidesItsFirstCall) {
   send_next_call_and_check_first();
 }
 
-// SilentWitnessTest has the only stream that they make ambiguous: one that starts after its call's end.
+TEST_F(UnusedProxyTest, DeadMediaNodesCauseAGapInAStreamThatStartsAfterItsCall) {
+  fabric.send_call(0, 2, other_relay_call, 30);
+  fabric.get_node(kGateway).outage = fabric.get_node(kOtherRelay).outage = get_range(10, 500);
+  fabric.send_rtp(61.52, 64, {{first.caller, first.access}}, 10, first.id);
+  fabric.run_until(150);
+  expect_call_with_gaps(fabric, first);
+}
+
 TEST_F(UnusedProxyTest, DeadMediaNodesCauseNoGapInAStreamThatStartsLateInItsCall) {
   fabric.send_call(0, 2, other_relay_call, 30);
   fabric.get_node(kGateway).outage = fabric.get_node(kOtherRelay).outage = get_range(10, 500);

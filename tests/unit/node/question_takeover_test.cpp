@@ -110,7 +110,9 @@ TEST_F(QuestionTakeoverTest, LegIsLinkedAfterTheOtherNodeHasRemovedTheDialog) {
   cluster->run_for(10 * kMinute);
   cluster->set_node_isolated("proxy", false);
   cluster->run_for(kMinute);
-  EXPECT_EQ(find_calls("call").at(0).legs_size(), 2);
+  const pb::Manifest call = find_calls("call").at(0);
+  ASSERT_EQ(call.legs_size(), 2);
+  EXPECT_EQ(call.legs(1).evidence(), "replaces");
 }
 
 TEST_F(QuestionTakeoverTest, CallHasAGapOnAllNodesUntilAnUnreachableNodeShowsThatItHasNoLegForARefer) {
