@@ -55,6 +55,7 @@ controller, and the index joins it only to a call whose SIP continues to it.
 | An inherited binding takes no new stream by its host | 35 |
 
 Wrong guesses: any link of the leg was taken for that of a B2BUA, although a missed start links reversed tags too. And a proxy that masks the Via looked like another sender.
+An answer whose offer only the relay had seen was taken for a second session, which split one call of 1,852 in a live run.
 
 Five of seeds 0 to 99 remain. On seeds 400 to 499, which guided no change, failures fell from 67 to 27 of 1,600. Most of the rest have equal identifiers and exchange media, or lose media of which neither SDP nor relay control was captured. One cause is known and not fixed: a relay keeps the earliest
 call start of a leg, so the next call's binding can take an older stream (`relay-reused-packets-338`).

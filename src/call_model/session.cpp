@@ -27,7 +27,8 @@ Reuse decide_reuse(const CommandEvidence& evidence) {
 }
 
 Reuse decide_reuse(std::span<const Instance> call, const SessionStart& session) {
-  if (call.empty()) return session.previous_start == 0 ? kSameCall : kUndecided;
+  // A command with a callee's tag can answer the offer of the previous session.
+  if (call.empty()) return session.previous_start == 0 || session.tag_hash != 0 ? kSameCall : kUndecided;
   const auto has_session = [&](const Instance& instance) {
     // Routing can delay the first offer of a call.
     const Duration max_delay =

@@ -192,7 +192,8 @@ Boundary find_session_boundary(const CallLeg& leg, const pb::Record& record, Rec
   const pb::LegRecord& first = leg.states.front()->leg_state();
   const Timestamp start = first.start() - first.start_delay_milliseconds() * kMillisecond;
   const bool has_invite = !first.is_start_missed();
-  const Timestamp unseen_time = has_invite && record.time() < start ? record.time() : session.previous_start;
+  const Timestamp replaced_start = session.tag_hash == 0 ? session.previous_start : 0;
+  const Timestamp unseen_time = has_invite && record.time() < start ? record.time() : replaced_start;
   const bool is_unseen = unseen_time != 0 && start > unseen_time + (has_invite ? kMaxOfferLead : kForkWindow);
   return {is_unseen ? Reuse::kUndecided : Reuse::kSameCall,
           has_invite ? start : std::min(start, record.time())};

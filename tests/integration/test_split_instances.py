@@ -1,7 +1,7 @@
 """Runs `callcap split` on several INVITEs with one Call-ID and From tag."""
 
 import pytest
-from labelled_capture import CALLEE, CALLER, RELAY, SERVER, Dialog, LabelledCapture
+from labelled_capture import CALLEE, CALLER, RELAY, SERVER, Dialog, LabelledCapture, format_sdp
 from test_split_cases import split_manifests
 from test_split_removed_packets import find_violations
 
@@ -254,3 +254,20 @@ def test_child_of_a_redial_without_a_captured_invite_stays_out_of_the_first_call
     child.send_bye(13.01)
     capture.write_case(tmp_path, allow_gaps=True)
     assert list(find_violations(tmp_path)) == []
+
+
+@pytest.mark.parametrize("early_tags", [[], ["other-fork"]])
+def test_session_whose_controller_missed_the_offer_stays_in_its_call(tmp_path, early_tags):
+    capture = LabelledCapture()
+    dialog = make_dialog(capture, "call")
+    names = {"call-id": dialog.call_id, "from-tag": dialog.from_tag}
+    offer = {"command": "offer", "sdp": format_sdp((CALLER, 4000))} | names
+    capture.send_ng("call", 0, offer, (RELAY, 30002))
+    answer = {"command": "answer", "sdp": format_sdp((CALLEE, 5000))} | names
+    for time, tag in [*((1, tag) for tag in early_tags), (5, dialog.to_tag)]:
+        capture.send_ng("call", time, answer | {"to-tag": tag}, (RELAY, 30000))
+    capture.frames[SERVER] = [frame for frame in capture.frames[SERVER] if frame[0] >= 5]
+    dialog.send_answer(5.005, (RELAY, 30000))
+    capture.send_audio("call", 5.1, 9, (CALLER, 4000), (RELAY, 30000), (RELAY, 30002), (CALLEE, 5000))
+    dialog.send_bye(9.01)
+    capture.assert_dumps(tmp_path, allow_gaps=True)
