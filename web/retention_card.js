@@ -7,7 +7,7 @@ import {createActionButton, createCard, createHtml} from './dom.js';
  * @param {Manifest} manifest
  * @param {() => void} reloadPage
  */
-export function createRetentionCard({id, is_kept: isKept}, reloadPage) {
+export function createRetentionCard({id, is_kept: isKept, is_held: isHeld}, reloadPage) {
   const output = createHtml('div');
   const keptInput = createHtml('input', {type: 'checkbox', name: 'include_kept'});
   const keptLabel = createHtml('label', {class: 'checkbox', hidden: !isKept}, keptInput, 'Delete although it is kept');
@@ -33,10 +33,17 @@ export function createRetentionCard({id, is_kept: isKept}, reloadPage) {
     if (!confirm('Delete this call? It cannot be undone.')) return;
     await modifyCall('DELETE', `?include_kept=${keptInput.checked}`, 'The deletion of');
   };
+  const releaseCall = async () => {
+    if (confirm('Release this call? If it is past the retention, it will be erased.')) {
+      await modifyCall('DELETE', '/keep', 'The release of');
+    }
+  };
   return createCard('Retention',
-    createHtml('p', {}, isKept ? 'The call is kept until it is deleted.' : 'The call expires with the retention period.'),
+    createHtml('p', {}, isHeld ? 'The call is kept by a hold on one of its numbers.' :
+      isKept ? 'The call is kept until it is released or deleted.' : 'The call expires with the retention period.'),
     createHtml('div', {class: 'export-form'},
       !isKept && createActionButton('Keep call', output, () => modifyCall('POST', '/keep', 'Keeping')),
+      isKept && createActionButton('Release call', output, releaseCall),
       keptLabel,
       createActionButton('Delete call', output, deleteCall)),
     output);

@@ -2,7 +2,7 @@ import {requestJson, requestResource} from './api.js';
 import {createActionButton, createCard, createField, createHtml, createTable, showNotice} from './dom.js';
 import {formatName, formatTime} from './format.js';
 
-const SELECTIONS = ['number', 'peer', 'header'];
+const SELECTIONS = ['number', 'peer', 'header', 'finding'];
 const COMMANDS = ['pause_header', 'resume_header', 'pause_dtmf', 'resume_dtmf'];
 const DAY_SECONDS = 86400;
 const MAX_ROW_COUNT = 100;

@@ -94,6 +94,7 @@ interface Manifest {
   end: string | null;
   end_reason?: string;
   is_end_confirmed?: boolean;
+  is_held?: boolean;
   is_kept: boolean;
   packet_count: number;
   legs: Leg[];

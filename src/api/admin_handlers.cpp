@@ -7,6 +7,7 @@
 #include "api/call_retention.h"
 #include "api/handlers.h"
 #include "api/related_calls.h"
+#include "api/subscriber_store.h"
 
 namespace callcap {
 namespace {
@@ -56,13 +57,40 @@ ApiResult keep_call(const ApiRequest& request, pb::Manifest manifest) {
   RETURN_IF_ERROR(request.write_audit_entry("keep", manifest.id()));
   RETURN_IF_ERROR(backend.run_on_loop(
       [&] { return copy_and_keep_call(backend.node, backend.index, backend.store, manifest); }));
-  return make_confirmation(fmt::format("call {} is kept until it is deleted", manifest.id()));
+  return make_confirmation(fmt::format("call {} is kept until it is released or deleted", manifest.id()));
+}
+
+ApiResult release_call(const ApiRequest& request, pb::Manifest manifest) {
+  ApiBackend& backend = request.backend;
+  ASSIGN_OR_RETURN(const auto holds, backend.run_on_loop([&] { return read_holds(backend.index); }));
+  const pb::SubscriberAction* hold = find_hold(holds, manifest);
+  const std::string id = manifest.id();
+  if (!manifest.keep_state().is_kept_directly()) {
+    return absl::InvalidArgumentError(
+        hold ? fmt::format("call {} is kept only by the hold on {}; release that number", id, hold->number())
+             : fmt::format("call {} is not kept by its id", id));
+  }
+  RETURN_IF_ERROR(request.write_audit_entry("release", id));
+  RETURN_IF_ERROR(to_unavailable(backend.run_on_loop([&]() -> Task<Status> {
+    // The hold may not have reached the call yet.
+    if (hold && !manifest.keep_state().is_held())
+      CO_RETURN_IF_ERROR(co_await backend.index.keep_call(manifest, {}, pb::KeepRecord::HOLD));
+    co_return co_await release_kept_call(backend.node, backend.index, manifest, pb::KeepRecord::DIRECT);
+  })));
+  return make_confirmation(
+      hold ? fmt::format("call {} is released, but stays kept by the hold on {}", id, hold->number())
+           : fmt::format("call {} is released, and expires with the retention", id));
 }
 
 ApiResult delete_call(const ApiRequest& request, pb::Manifest manifest) {
   ApiBackend& backend = request.backend;
   ASSIGN_OR_RETURN(const bool includes_kept, request.http.get_flag("include_kept"));
-  if (manifest.is_kept() && !includes_kept) return refuse_deletion(request, manifest.id());
+  if (!includes_kept) {
+    if (manifest.is_kept()) return refuse_deletion(request, manifest.id());
+    // A hold keeps a call some seconds after its seal.
+    ASSIGN_OR_RETURN(const auto holds, backend.run_on_loop([&] { return read_holds(backend.index); }));
+    if (find_hold(holds, manifest)) return refuse_deletion(request, manifest.id());
+  }
   ASSIGN_OR_RETURN(const DeletionRemainder remainder,
                    backend.run_on_loop([&] { return find_deletion_remainder(backend.index, manifest); }));
   RETURN_IF_ERROR(request.write_audit_entry("delete", manifest.id() + (manifest.is_kept() ? " kept" : "")));

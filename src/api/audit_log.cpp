@@ -104,4 +104,32 @@ Task<StatusOr<AuditPage>> read_audit_page(Catalog& catalog, TimeRange range, std
   co_return page;
 }
 
+Task<Status> rewrite_audit_subjects(EventLoop& loop, Catalog& catalog,
+                                    std::function<std::string(std::string_view)> rewrite_subject) {
+  constexpr size_t kPageSize = 2000;
+  for (std::string cursor;;) {
+    CO_ASSIGN_OR_RETURN(std::vector<CatalogEntry> entries,
+                        co_await catalog.scan_entries(kKeyPrefix, cursor, kPageSize));
+    if (entries.empty()) co_return absl::OkStatus();
+    cursor = entries.back().key;
+    co_await run_in_worker(loop, WorkerPool::kQuery, [&] {
+      for (CatalogEntry& stored : entries) {
+        pb::AuditEntry entry;
+        if (!entry.ParseFromString(stored.value)) continue;
+        const std::string subject = rewrite_subject(entry.subject());
+        stored.erases_earlier_values = subject != entry.subject();
+        entry.set_subject(subject);
+        stored.value = entry.SerializeAsString();
+        ++stored.version;
+      }
+    });
+    std::vector<Task<Status>> writes;
+    for (CatalogEntry& stored : entries) {
+      if (stored.erases_earlier_values) writes.push_back(catalog.put_entry(std::move(stored)));
+    }
+    const std::vector<Status> statuses = co_await wait_for_all(loop, std::move(writes));
+    for (const Status& status : statuses) CO_RETURN_IF_ERROR(status);
+  }
+}
+
 }  // namespace callcap

@@ -23,4 +23,9 @@ Status resume_deferred_audit_entries(NodeContext& context, Catalog& catalog);
 Task<StatusOr<AuditPage>> read_audit_page(Catalog& catalog, TimeRange range, std::string page_token,
                                           size_t page_size);
 
+// Replaces each subject with the result of `rewrite_subject`, which runs on a worker thread. The previous
+// text is erased.
+Task<Status> rewrite_audit_subjects(EventLoop& loop, Catalog& catalog,
+                                    std::function<std::string(std::string_view)> rewrite_subject);
+
 }  // namespace callcap

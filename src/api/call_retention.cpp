@@ -5,6 +5,7 @@
 #include "api/http_message.h"
 #include "cluster/deleted_blocks.h"
 #include "index/call_keeper.h"
+#include "index/change_marker.h"
 #include "index/tombstone_check.h"
 #include "records/conversions.h"
 #include "runtime/synchronization.h"
@@ -21,6 +22,10 @@ constexpr Duration kIntentPollInterval = 200 * kMillisecond;
 constexpr Duration kDeletionTimeout = kMinute;
 // How far the clock of a replica may lag that of a node that keeps a call.
 constexpr Duration kMaxReplicaClockLag = 10 * kSecond;
+constexpr char kReleasePrefix[] = "released/";
+constexpr char kReleaseMarkerName[] = "released";
+// A release has written its records within this time of its entry, or has failed.
+constexpr Duration kReleaseTimeout = 15 * kSecond;
 // That of the intents of release 0.4.0, whose deletions have no deadline.
 constexpr uint64_t kUnlimitedIntentVersion = 1;
 
@@ -100,16 +105,27 @@ Task<Status> check_call_is_unkept(IndexClient& index, std::string id) {
   co_return absl::OkStatus();
 }
 
+// A released call has an entry under the time at which it is due. The value is its manifest id.
+std::string make_release_key(Timestamp due_time, std::string_view id) {
+  return fmt::format("{}{:016x}/{}", kReleasePrefix, due_time, id);
+}
+
+Task<Status> schedule_expiry(NodeContext& context, Catalog& catalog, const pb::Manifest& call,
+                             Duration min_delay) {
+  const Timestamp due_time = std::max(context.clock.get_time() + min_delay, call.end() + context.retention);
+  return catalog.put_entry({make_release_key(due_time, call.id()), 1, call.id()});
+}
+
 }  // namespace
 
 Task<Status> copy_and_keep_call(NodeContext& context, IndexClient& index, StoreClient& store,
-                                pb::Manifest manifest) {
+                                pb::Manifest manifest, pb::KeepRecord::Reason reason) {
   std::vector<pb::Record> records(manifest.fragments().begin(), manifest.fragments().end());
   std::erase_if(records, [](const pb::Record& record) { return record.fragment().is_kept(); });
   Status status = to_unavailable(
       co_await copy_blocks(context.loop, records, std::bind_front(&StoreClient::keep_block, &store)));
   if (status.ok()) {
-    CO_RETURN_IF_ERROR(to_unavailable(co_await index.keep_call(manifest, records)));
+    CO_RETURN_IF_ERROR(to_unavailable(co_await index.keep_call(manifest, records, reason)));
     const StatusOr<bool> is_kept = co_await confirm_keep(context, index, manifest.id());
     if (!is_kept.ok() || *is_kept) co_return to_unavailable(is_kept.status());
     status = absl::NotFoundError(fmt::format("call {} was deleted before it was kept", manifest.id()));
@@ -134,6 +150,58 @@ Task<Status> delete_unkept_call(NodeContext& context, IndexClient& index, pb::Ma
   if (status.ok()) co_return to_unavailable(co_await index.delete_call(std::move(manifest), deadline));
   (co_await withdraw_intent(index, intent)).IgnoreError();
   co_return status;
+}
+
+Task<Status> release_kept_call(NodeContext& context, IndexClient& index, pb::Manifest manifest,
+                               pb::KeepRecord::Reason reason) {
+  CO_RETURN_IF_ERROR(co_await write_change_marker(context.loop, index, kReleaseMarkerName, 1));
+  CO_RETURN_IF_ERROR(co_await schedule_expiry(context, index, manifest, kReleaseTimeout));
+  std::vector<pb::Record> records;
+  for (const pb::ManifestLeg& leg : manifest.legs()) {
+    pb::KeepRecord& release =
+        *records.emplace_back(make_record(from_proto(leg.id()), "", leg.state().start())).mutable_keep();
+    release.set_reason(reason);
+    release.set_version(manifest.keep_state().version() + 1);
+    release.set_is_release(true);
+  }
+  co_return co_await index.add_records(std::move(records));
+}
+
+Task<Status> ReleasedCallExpiry::delete_expired_calls() {
+  CO_ASSIGN_OR_RETURN(const Timestamp change_time, co_await read_change_marker(index_, kReleaseMarkerName));
+  if (change_time == 0) co_return absl::OkStatus();
+  const Timestamp now = context_.clock.get_time();
+  if (now >= reset_time_ + kHour) {
+    reset_time_ = now;
+    cursor_.clear();
+  }
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const auto entries,
+                        co_await index_.scan_entries(kReleasePrefix, cursor_, kIntentPageSize));
+    std::vector<Task<Status>> tasks;
+    for (const CatalogEntry& entry : entries) {
+      if (entry.key < make_release_key(now, "")) tasks.push_back(process_entry(entry));
+    }
+    if (tasks.empty()) co_return absl::OkStatus();
+    const std::vector<Status> statuses = co_await wait_for_all(context_.loop, std::move(tasks));
+    for (const Status& status : statuses) CO_RETURN_IF_ERROR(status);
+    cursor_ = entries[statuses.size() - 1].key;
+  }
+}
+
+Task<Status> ReleasedCallExpiry::process_entry(CatalogEntry entry) {
+  CO_ASSIGN_OR_RETURN(const std::vector<pb::Manifest> calls, co_await index_.find_calls(entry.value));
+  for (const pb::Manifest& call : calls) {
+    if (call.is_kept()) continue;
+    // The retention can have been raised.
+    const bool is_expired =
+        call.state() == pb::Manifest::SEALED && call.end() < context_.get_retention_horizon();
+    const Status status = co_await (is_expired ? delete_unkept_call(context_, index_, call)
+                                               : schedule_expiry(context_, index_, call, kMinute));
+    if (!absl::IsFailedPrecondition(status)) CO_RETURN_IF_ERROR(status);
+  }
+  co_return co_await index_.put_entry(
+      {.key = entry.key, .version = 2, .expires_at = context_.clock.get_time()});
 }
 
 }  // namespace callcap

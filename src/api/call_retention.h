@@ -10,9 +10,31 @@ namespace callcap {
 // Copies the blocks of a sealed call to segments that never expire, and exempts its records from retention.
 // Returns NotFound if the call was deleted meanwhile, and Unavailable for any other failure.
 Task<Status> copy_and_keep_call(NodeContext& context, IndexClient& index, StoreClient& store,
-                                pb::Manifest manifest);
+                                pb::Manifest manifest,
+                                pb::KeepRecord::Reason reason = pb::KeepRecord::DIRECT);
+
+// Withdraws `reason` from a kept call. Without another one, ReleasedCallExpiry deletes it at the end of its
+// retention.
+Task<Status> release_kept_call(NodeContext& context, IndexClient& index, pb::Manifest manifest,
+                               pb::KeepRecord::Reason reason);
 
 // Returns FailedPrecondition, and erases nothing, if the call is kept. Any other failure gives Unavailable.
 Task<Status> delete_unkept_call(NodeContext& context, IndexClient& index, pb::Manifest manifest);
+
+// Deletes released calls, whose records and copied blocks do not expire by themselves.
+class ReleasedCallExpiry {
+ public:
+  ReleasedCallExpiry(NodeContext& context, IndexClient& index) : context_(context), index_(index) {}
+
+  Task<Status> delete_expired_calls();
+
+ private:
+  Task<Status> process_entry(CatalogEntry entry);
+
+  NodeContext& context_;
+  IndexClient& index_;
+  std::string cursor_;  // Skips the removed entries. An entry can arrive behind it, so it is reset at times.
+  Timestamp reset_time_ = 0;
+};
 
 }  // namespace callcap

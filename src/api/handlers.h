@@ -79,6 +79,7 @@ ApiResult download_audio(const ApiRequest& request, pb::Manifest manifest);
 ApiResult list_dtmf_events(const ApiRequest& request, pb::Manifest manifest);
 ApiResult get_messages(const ApiRequest& request, pb::Manifest manifest);
 ApiResult keep_call(const ApiRequest& request, pb::Manifest manifest);
+ApiResult release_call(const ApiRequest& request, pb::Manifest manifest);
 ApiResult delete_call(const ApiRequest& request, pb::Manifest manifest);
 ApiResult search_calls(const ApiRequest& request);
 ApiResult export_calls(const ApiRequest& request);
@@ -89,6 +90,13 @@ ApiResult get_metrics(const ApiRequest& request);
 ApiResult get_stop_safety(const ApiRequest& request);
 ApiResult start_maintenance(const ApiRequest& request);
 ApiResult end_maintenance(const ApiRequest& request);
+
+ApiResult add_hold(const ApiRequest& request);
+ApiResult release_hold(const ApiRequest& request);
+ApiResult list_holds_and_kept_calls(const ApiRequest& request);
+ApiResult plan_erasure(const ApiRequest& request);
+ApiResult start_erasure(const ApiRequest& request);
+ApiResult get_action(const ApiRequest& request);
 
 ApiResult list_rules(const ApiRequest& request);
 ApiResult add_rule(const ApiRequest& request);

@@ -6,6 +6,7 @@
 #include "api/handlers.h"
 #include "api/subscriber_number.h"
 #include "correlate/log_version.h"
+#include "findings/findings.h"
 #include "protocol/dtmf.h"
 #include "protocol/text.h"
 #include "rules/rule_set.h"
@@ -48,13 +49,19 @@ StatusOr<std::string> parse_dtmf(const HttpRequest& http, const std::string& par
 
 Status parse_selection(const HttpRequest& http, pb::Rule& rule) {
   const auto is_given = [&](const char* name) { return !http.get_parameter(name).empty(); };
-  if (is_given("number") + is_given("peer") + is_given("header") != 1)
-    return absl::InvalidArgumentError("a rule needs exactly one of number, peer and header");
+  if (is_given("number") + is_given("peer") + is_given("header") + is_given("finding") != 1)
+    return absl::InvalidArgumentError("a rule needs exactly one of number, peer, header and finding");
   if (is_given("number")) {
     ASSIGN_OR_RETURN(*rule.mutable_number(), parse_subscriber_number(http.get_parameter("number")));
   } else if (is_given("peer")) {
     ASSIGN_OR_RETURN(const IpPrefix peer, parse_ip_prefix(http.get_parameter("peer")));
     rule.set_peer(format_ip_prefix(peer));
+  } else if (is_given("finding")) {
+    rule.set_finding(http.get_parameter("finding"));
+    if (rule.finding() != kAnyFinding && std::ranges::count(kFindingKinds, rule.finding()) == 0) {
+      return absl::InvalidArgumentError(fmt::format("finding is {:?}, expected any, or one of {}",
+                                                    rule.finding(), fmt::join(kFindingKinds, ", ")));
+    }
   } else {
     ASSIGN_OR_RETURN(*rule.mutable_header(), parse_header(http, "header"));
   }
@@ -99,6 +106,8 @@ StatusOr<pb::Rule> parse_rule(const ApiRequest& request) {
   const bool handles_payloads = seconds != 0 || !rule.pause_header().empty() || !rule.pause_dtmf().empty();
   if (handles_payloads && rule.recording() != pb::Rule::ALL)
     return absl::InvalidArgumentError("a payload retention and pause commands apply only if record is all");
+  if (rule.has_finding() && (seconds == 0 || !rule.pause_header().empty() || !rule.pause_dtmf().empty()))
+    return absl::InvalidArgumentError("a rule with a finding takes a payload retention, and nothing else");
   return rule;
 }
 
@@ -118,6 +127,7 @@ Json make_settings_json(const pb::Rule& rule) {
   for (const auto& [name, value] : {std::pair("number", rule.number()),
                                     {"peer", rule.peer()},
                                     {"header", rule.header()},
+                                    {"finding", rule.finding()},
                                     {"record", kRecordingNames[rule.recording()]},
                                     {"pause_header", rule.pause_header()},
                                     {"resume_header", rule.resume_header()},

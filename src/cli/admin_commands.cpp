@@ -8,23 +8,6 @@
 namespace callcap {
 namespace {
 
-void add_keep_and_delete_commands(CommandLine& command_line) {
-  auto call_id = std::make_shared<std::string>();
-  CLI::App& keep = command_line.add_command("keep", "Exempt one call from retention (legal hold)");
-  add_call_id_argument(keep, *call_id);
-  set_client_action(command_line, keep, [call_id](const ApiClient& client) {
-    return send_modification(client, "POST", make_call_target(*call_id, "keep"));
-  });
-  CLI::App& erase = command_line.add_command("delete", "Erase one call irreversibly");
-  add_call_id_argument(erase, *call_id);
-  auto includes_kept = std::make_shared<bool>(false);
-  erase.add_flag("--include-kept", *includes_kept, "Erase the call even if it is kept");
-  set_client_action(command_line, erase, [call_id, includes_kept](const ApiClient& client) {
-    return send_modification(
-        client, "DELETE", make_call_target(*call_id, "", {{"include_kept", fmt::to_string(*includes_kept)}}));
-  });
-}
-
 void print_tokens(const Json& body) {
   TextTable table({"NAME", "SCOPE", "CREATED", "REVOKED"});
   for (const Json& token : body.at("tokens")) {
@@ -110,7 +93,6 @@ void add_decommission_command(CommandLine& command_line) {
 }  // namespace
 
 void add_admin_commands(CommandLine& command_line) {
-  add_keep_and_delete_commands(command_line);
   add_token_command(command_line);
   add_audit_command(command_line);
   add_decommission_command(command_line);

@@ -29,7 +29,7 @@ void print_rules(const Json& body) {
   TextTable table({"ID", "CALLS", "RECORD", "PAYLOAD RETENTION", "COMMANDS", "CREATED", "USER"});
   for (const Json& rule : body.at("rules")) {
     const Duration retention = rule.value("payload_retention_seconds", int64_t{0}) * kSecond;
-    table.add_row({get_text(rule, "id"), format_settings(rule, {"number", "peer", "header"}),
+    table.add_row({get_text(rule, "id"), format_settings(rule, {"number", "peer", "header", "finding"}),
                    get_text(rule, "record"), retention == 0 ? "" : format_duration_option(retention),
                    format_settings(rule, {"pause_header", "resume_header", "pause_dtmf", "resume_dtmf"}),
                    get_text(rule, "created_at"), get_text(rule, "user")});
@@ -48,6 +48,8 @@ void add_creation_command(CommandLine& command_line, CLI::App& parent,
   add_parameter("number", "NUMBER", "Select the calls from or to this number");
   add_parameter("peer", "IP[/PREFIX]", "Select the calls with an INVITE from or to this address");
   add_parameter("header", "NAME=VALUE", "Select the calls with this header in an INVITE");
+  add_parameter("finding", "KIND|any",
+                "Select the calls with this finding, for a longer --payload-retention");
   add_parameter("record", "signaling|headers|all", "What is recorded (default: all)");
   add_duration_option(command, "--payload-retention", options->payload_retention, kMinute, 36500 * kDay,
                       "Age at which the media payloads expire (default: that of the nodes)")

@@ -19,6 +19,7 @@ struct CatalogEntry {
   uint64_t version = 0;
   std::string value;
   Timestamp expires_at = kMaxTimestamp;  // Afterwards the entry reads as absent. A past time deletes it.
+  bool erases_earlier_values = false;    // Otherwise they stay on the disks until their own expiry.
 };
 
 struct CatalogScan {

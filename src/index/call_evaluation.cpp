@@ -598,7 +598,7 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
         complete_evaluation(legs, call, coverage, scope, context, cache, arena, result);
       if (!evaluation.needs_coverage && lists_possible_gaps)
         add_possible_gaps(legs, call, coverage, evaluation, result);
-      result.manifest.set_is_kept(is_kept);
+      set_keep_state(call, result.manifest);
       // A seal on the timeout needs the state of the replicas of all the call's shards.
       evaluation.needs_coverage |= !result.is_final() && is_past_seal_timeout(call, result.end, coverage) &&
                                    (result.shards & ~coverage.requested_shards);

@@ -66,13 +66,16 @@ Task<Status> write_kept_fragments(QuorumClient& quorum, LegId root, std::vector<
   co_return co_await quorum.log_kept_blocks(root, blocks.SerializeAsString());
 }
 
-Task<Status> write_keep_records(QuorumClient& quorum, const pb::Manifest& manifest) {
+Task<Status> write_keep_records(QuorumClient& quorum, const pb::Manifest& manifest,
+                                pb::KeepRecord::Reason reason) {
   std::vector<pb::Row> markers;
   std::vector<pb::Record> records;
   for (const pb::ManifestLeg& leg : manifest.legs()) {
     markers.push_back(make_catalog_row({.key = make_keep_marker_key(from_proto(leg.id())), .version = 1}));
     pb::KeepRecord& keep =
         *records.emplace_back(make_record(from_proto(leg.id()), "", leg.state().start())).mutable_keep();
+    keep.set_reason(reason);
+    keep.set_version(manifest.keep_state().version());
     if (records.size() == 1) *keep.mutable_search_entry() = make_search_entry(manifest);
   }
   CO_RETURN_IF_ERROR((co_await quorum.write_rows(std::move(markers))).error);
@@ -103,7 +106,8 @@ Task<Status> CallKeeper::keep_late_records(LegId leg) {
   for (EvaluatedCall& call : calls) {
     status.Update(call.status);
     if (!call.awaits_keep()) continue;
-    if (call.has_unkept_leg) CO_RETURN_IF_ERROR(co_await write_keep_records(quorum_, call.manifest));
+    if (call.has_unkept_leg)
+      CO_RETURN_IF_ERROR(co_await write_keep_records(quorum_, call.manifest, pb::KeepRecord::CARRIED));
     if (call.unkept_fragments.empty()) continue;
     pb::ReadDeletionLogRequest request;
     for (const LegScope& call_leg : call.legs) request.add_kept_block_keys(make_leg_key(call_leg.id));

@@ -19,7 +19,8 @@ Task<Status> write_kept_fragments(QuorumClient& quorum, LegId root, std::vector<
                                   std::vector<pb::Record> copies);
 
 // Writes a keep marker and then a KeepRecord for each leg of `manifest`.
-Task<Status> write_keep_records(QuorumClient& quorum, const pb::Manifest& manifest);
+Task<Status> write_keep_records(QuorumClient& quorum, const pb::Manifest& manifest,
+                                pb::KeepRecord::Reason reason);
 
 // Exempts from retention the fragments and legs that reach a call after it was kept. Used on the event loop
 // only.

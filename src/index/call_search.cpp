@@ -81,6 +81,7 @@ StatusOr<pb::SearchRequest> make_first_request(const SearchQuery& query, int mos
                                                const PageToken& token) {
   pb::SearchRequest request;
   ASSIGN_OR_RETURN(*request.mutable_conditions(), make_search_conditions(query, mos_tenths));
+  request.set_needs_keep_record(query.lists_only_kept);
   request.set_min_call_start(query.start_range.start);
   request.set_first_position(get_first_position_before(query.start_range.end));
   request.set_limit(std::clamp<size_t>(query.page_size, 1, kMaxPageSize));
@@ -120,6 +121,7 @@ Task<StatusOr<std::map<std::string, ResolvedCall>>> resolve_positions(
     };
     if (std::ranges::none_of(ids, is_found) || !query.start_range.contains(ids.front().start) ||
         was_listed(call, token) ||
+        (query.lists_only_kept && !call.manifest.keep_state().is_kept_directly()) ||
         !matches_conditions(join_terms(make_search_entry(call.manifest)), conditions) ||
         !matches_peer_attempts(call.manifest, query))
       continue;

@@ -49,7 +49,7 @@ std::vector<pb::DeletionLogEntry> make_log_entries(RowView row, Timestamp logged
       append_value(values, *value);
     } else if (record.has_keep()) {
       // CallKeeper writes the search entry again.
-      record.mutable_keep()->Clear();
+      record.mutable_keep()->clear_search_entry();
       append_record(values, std::move(record));
     } else {
       continue;

@@ -170,12 +170,17 @@ class QuorumIndexClient : public IndexClient {
     });
   }
 
-  Task<Status> keep_call(pb::Manifest manifest, std::vector<pb::Record> kept_fragments) override {
+  Task<Status> keep_call(pb::Manifest manifest, std::vector<pb::Record> kept_fragments,
+                         pb::KeepRecord::Reason reason) override {
     for (pb::Record& record : kept_fragments) record.mutable_fragment()->set_is_kept(true);
     CO_RETURN_IF_ERROR(co_await write_kept_fragments(
         quorum_, from_proto(manifest.legs(0).id()),
         std::vector(manifest.fragments().begin(), manifest.fragments().end()), std::move(kept_fragments)));
-    co_return co_await write_keep_records(quorum_, manifest);
+    co_return co_await write_keep_records(quorum_, manifest, reason);
+  }
+
+  Task<Status> add_records(std::vector<pb::Record> records) override {
+    return quorum_.write_records(std::move(records));
   }
 
   Task<Status> delete_call(pb::Manifest manifest, Timestamp deadline) override {

@@ -34,6 +34,7 @@ struct SearchQuery {
   ValueBounds loss_percent;
   // Selects the calls with a MOS below 4, the lowest first.
   bool lists_worst_first = false;
+  bool lists_only_kept = false;  // Selects the calls that are kept by their id.
   size_t page_size = 50;
   std::string page_token;
 };
@@ -78,7 +79,9 @@ class IndexClient : public Catalog {
 
   // Exempts the call from retention. `kept_fragments` are its fragment records with locations that never
   // expire.
-  virtual Task<Status> keep_call(pb::Manifest manifest, std::vector<pb::Record> kept_fragments) = 0;
+  virtual Task<Status> keep_call(pb::Manifest manifest, std::vector<pb::Record> kept_fragments,
+                                 pb::KeepRecord::Reason reason = pb::KeepRecord::DIRECT) = 0;
+  virtual Task<Status> add_records(std::vector<pb::Record> records) = 0;
   // Erases the call's records, and with them the keys of its blocks and of the withheld packets that may be
   // its own. If `deadline` is not 0, no replica takes the call's tombstones from this request after that
   // time.

@@ -229,6 +229,7 @@ pb::Row make_catalog_row(CatalogEntry entry) {
   value.set_version(entry.version);
   value.set_value(std::move(entry.value));
   value.set_expires_at(entry.expires_at);
+  value.set_erases_earlier_values(entry.erases_earlier_values);
   pb::Row row = make_row(make_catalog_key(entry.key), "");
   append_value(*row.mutable_values(), value.SerializeAsString());
   return row;

@@ -164,8 +164,11 @@ Status RowTable::add_row(const pb::Row& row, const LegPredicate& is_unsealed, Up
   if (get_table(key) != Table::kLegs) {
     ASSIGN_OR_RETURN(const pb::Row stored, read_row(key));
     const std::string merged = merge_values(key, stored.values() + row.values());
-    if (merged != stored.values())
-      add_chunk(key, merged, get_retention_start(key, merged, update.now, retention_), update);
+    if (merged == stored.values()) return absl::OkStatus();
+    if (get_table(key) == Table::kCatalog && !stored.values().empty() &&
+        parse_message<pb::CatalogValue>(split_values(merged).front()).erases_earlier_values())
+      erase_range(get_row_range(key), update);
+    add_chunk(key, merged, get_retention_start(key, merged, update.now, retention_), update);
     return absl::OkStatus();
   }
   std::string values = merge_values(key, row.values());
@@ -198,13 +201,15 @@ Status RowTable::take_stored_values(const std::string& key, std::string& values,
   std::vector<KeyRange> ranges = {get_row_range(key)};
   for (const Mutation& entry : make_search_mutations(key, stored.values()))
     ranges.push_back(get_row_range(entry.key));
-  for (KeyRange& range : ranges) {
-    update.mutations.push_back({Mutation::Kind::kDeleteRange, range.start, range.end});
-    update.mutations.push_back(make_purge_entry(range));
-    erased_ranges_.push_back(std::move(range));
-  }
+  for (KeyRange& range : ranges) erase_range(std::move(range), update);
   values = merge_values(key, values + stored.values());
   return absl::OkStatus();
+}
+
+void RowTable::erase_range(KeyRange range, Update& update) {
+  update.mutations.push_back({Mutation::Kind::kDeleteRange, range.start, range.end});
+  update.mutations.push_back(make_purge_entry(range));
+  erased_ranges_.push_back(std::move(range));
 }
 
 void RowTable::add_chunk(const std::string& key, const std::string& values, Timestamp retention_start,

@@ -68,6 +68,7 @@ class RowTable {
 
   Status add_row(const pb::Row& row, const LegPredicate& is_unsealed, Update& update);
   Status take_stored_values(const std::string& key, std::string& values, Update& update);
+  void erase_range(KeyRange range, Update& update);
   void add_chunk(const std::string& key, const std::string& values, Timestamp retention_start,
                  Update& update) const;
   static std::string make_marker_key(Marker marker, std::string_view row_key);

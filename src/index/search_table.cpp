@@ -42,6 +42,7 @@ class TableSearch {
 
   Status search_buckets(SearchPart part, Timestamp retention_start) {
     if (part.index == 0) RETURN_IF_ERROR(search_bucket(kKeptBucket));
+    if (request_.needs_keep_record()) return absl::OkStatus();
     for (int64_t bucket = decode_search_position(range_.start).start / kHour;
          bucket >= std::max(retention_start, decode_search_position(range_.end).start) / kHour; --bucket) {
       if (bucket % part.count == part.index) RETURN_IF_ERROR(search_bucket(bucket));
@@ -188,6 +189,7 @@ StatusOr<pb::SearchResponse> search_table(KeyValueStore& store, const pb::Search
                                           SearchPart part, std::vector<std::string> unsealed_positions,
                                           Timestamp retention_start) {
   TableSearch search(store, request);
+  if (request.needs_keep_record()) unsealed_positions.clear();
   for (const std::string& position : unsealed_positions) search.add_match(position);
   RETURN_IF_ERROR(search.search_buckets(part, retention_start));
   return search.make_response();

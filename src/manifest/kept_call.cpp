@@ -65,6 +65,22 @@ std::vector<pb::Record> make_expired_hop_gaps(const Call& call, const CallLeg& l
 
 }  // namespace
 
+void set_keep_state(const Call& call, pb::Manifest& manifest) {
+  std::map<pb::KeepRecord::Reason, std::pair<uint32_t, bool>> latest;  // The version, and whether it keeps.
+  for (const pb::Record* record : call.get_records(pb::Record::kKeep)) {
+    const pb::KeepRecord& keep = record->keep();
+    latest[keep.reason()] = std::max(latest[keep.reason()], {keep.version(), !keep.is_release()});
+  }
+  if (latest.empty()) return;
+  // The legs with the reason can have been lost, or have become another call.
+  const bool lacks_reason = latest.size() == latest.count(pb::KeepRecord::CARRIED);
+  pb::Manifest::KeepState& state = *manifest.mutable_keep_state();
+  state.set_is_kept_directly(lacks_reason || latest[pb::KeepRecord::DIRECT].second);
+  state.set_is_held(latest[pb::KeepRecord::HOLD].second);
+  state.set_version(std::max(latest[pb::KeepRecord::DIRECT].first, latest[pb::KeepRecord::HOLD].first));
+  manifest.set_is_kept(state.is_kept_directly() || state.is_held());
+}
+
 std::set<const pb::Record*> find_unkept_fragments(const Call& call) {
   const std::vector<const pb::Record*> fragments = call.get_records(pb::Record::kFragment);
   PacketIndexes kept_tracks;

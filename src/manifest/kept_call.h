@@ -1,8 +1,12 @@
 #pragma once
 
 #include "manifest/call.h"
+#include "proto/manifest.pb.h"
 
 namespace callcap {
+
+// Sets `is_kept` and `keep_state`.
+void set_keep_state(const Call& call, pb::Manifest& manifest);
 
 // Returns the fragment records of `call` with packets that no kept fragment has.
 std::set<const pb::Record*> find_unkept_fragments(const Call& call);

@@ -27,7 +27,12 @@ struct TrackSource {
   const pb::Record* record = nullptr;
   std::vector<pb::FragmentRecord::PacketRun> omitted_runs;  // Not included in `packet_count`.
 
-  std::pair<uint32_t, bool> get_rank() const { return {packet_count, record->fragment().is_kept()}; }
+  // Of equal tracks, that whose payloads last longest counts.
+  auto get_rank() const {
+    const pb::BlockLocation& location = record->fragment().location();
+    return std::tuple(packet_count, record->fragment().is_kept(), -location.content(),
+                      location.has_successor() ? location.retention_seconds() : UINT32_MAX);
+  }
 };
 
 TrackId get_track_id(const pb::Record& record, int index) {

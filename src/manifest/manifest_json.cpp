@@ -200,6 +200,7 @@ Json make_manifest_json(const pb::Manifest& manifest) {
   json["is_end_confirmed"] = manifest.is_end_confirmed();
   json["sealed_at"] = make_time_json(manifest.sealed_at());
   json["is_kept"] = manifest.is_kept();
+  if (manifest.keep_state().is_held()) json["is_held"] = true;
   json["packet_count"] = manifest.packet_count();
   json["gaps"] = make_array_json(manifest.gaps(), make_gap_json);
   json["possible_gaps"] = make_array_json(manifest.possible_gaps(), make_gap_json);

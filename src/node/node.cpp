@@ -6,6 +6,7 @@
 
 #include "api/api_server.h"
 #include "api/monitoring.h"
+#include "api/retention_service.h"
 #include "base/time_units.h"
 #include "capture/capture_method.h"
 #include "capture/network_namespace.h"
@@ -225,6 +226,9 @@ class Node {
     roles_.emplace(*context_, resources);
     if (!index_status_.ok()) loop_.spawn_task(retry_index_start());
     peers_->start_serving();
+    if (options_.http_endpoint)
+      loop_.spawn_task(
+          run_retention_service(*context_, roles_->get_index_client(), roles_->get_store_client()));
     loop_.spawn_task(keep_peers_connected(*context_));
     if (etcd_membership_ && options_.is_index)
       loop_.spawn_task(send_state_offers(*context_, *etcd_membership_));

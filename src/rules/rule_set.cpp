@@ -22,10 +22,6 @@ uint64_t make_rule_key(const pb::Rule& rule) {
 bool is_pausable(const pb::Rule& rule) { return !rule.pause_header().empty() || !rule.pause_dtmf().empty(); }
 bool is_exclusion(const pb::Rule& rule) { return rule.recording() != pb::Rule::ALL || is_pausable(rule); }
 
-Timestamp get_removal_time(const pb::Rule& rule) {
-  return rule.removed_at() == 0 ? kMaxTimestamp : rule.removed_at();
-}
-
 // False if the node may have missed a command of `rule` before the end of `range`.
 bool are_commands_known(const pb::Rule& rule, const RecordingSelector& selector,
                         const RecordingEvidence& evidence, const TimeRange& range) {
@@ -53,9 +49,8 @@ uint64_t make_header_key(std::string_view header) {
 }
 
 bool RuleSet::add_rule(const pb::Rule& rule) {
-  if (rule.has_finding()) return false;
   exclusions_.reset();
-  std::vector<pb::Rule>& rules = rules_[make_rule_key(rule)];
+  std::vector<pb::Rule>& rules = rule.has_finding() ? finding_rules_ : rules_[make_rule_key(rule)];
   const auto known = std::ranges::find(rules, rule.id(), &pb::Rule::id);
   if (known != rules.end() && known->removed_at() >= rule.removed_at()) return false;
   (known == rules.end() ? rules.emplace_back() : *known) = rule;

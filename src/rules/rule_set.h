@@ -21,6 +21,12 @@ struct RecordingDecision {
   std::vector<pb::Rule> pausable_rules;
 };
 
+// The pb::Rule::finding that selects every kind.
+inline constexpr char kAnyFinding[] = "any";
+
+inline Timestamp get_removal_time(const pb::Rule& rule) {
+  return rule.removed_at() == 0 ? kMaxTimestamp : rule.removed_at();
+}
 // True if the normalized `number` is a form of `rule_number`, which is as in pb::Rule.
 bool matches_number(std::string_view rule_number, std::string_view number);
 // `header` is "NAME=VALUE".
@@ -35,6 +41,7 @@ class RuleSet {
   bool erase_removed_rules(Timestamp removed_before);
 
   SelectorFilter make_filter() const;
+  const std::vector<pb::Rule>& get_finding_rules() const { return finding_rules_; }
   // Of several matching rules, that which records least applies, and the longest retention. `range` is the
   // time of the packets.
   RecordingDecision decide_recording(const RecordingEvidence& evidence, const TimeRange& range) const;
@@ -45,6 +52,7 @@ class RuleSet {
   const pb::Rule* find_exclusion(const TimeRange& call_start) const;
 
   absl::flat_hash_map<uint64_t, std::vector<pb::Rule>> rules_;  // By key.
+  std::vector<pb::Rule> finding_rules_;
   std::vector<uint32_t> peer_bit_counts_;
   // For find_exclusion: the rules that outlast all older ones, oldest first. Computed after each change.
   mutable std::optional<std::vector<const pb::Rule*>> exclusions_;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cluster/catalog_messages.h"
+#include "index/change_marker.h"
 #include "rules/rule_set.h"
 #include "runtime/synchronization.h"
 
@@ -10,16 +11,12 @@ namespace callcap {
 namespace {
 
 constexpr char kKeyPrefix[] = "rule/";
-// The version of a marker is the time of the latest change. A writer updates all of them, and a reader needs
-// any one, so that a cluster without changes depends on no particular shard.
-constexpr int kMarkerCount = 8;
+constexpr char kMarkerName[] = "rule";
 constexpr Duration kRefreshInterval = 500 * kMillisecond;
 constexpr Duration kMaxResponseDelay = 1500 * kMillisecond;
 // A write that has failed can reach a quorum at any later time.
 constexpr Duration kScanInterval = kMinute;
 constexpr Duration kMaxClockDifference = 2 * kSecond;
-
-std::string make_marker_key(int index) { return fmt::format("rule-marker/{}", index); }
 
 class RuleServer {
  public:
@@ -56,21 +53,9 @@ class RuleServer {
     uint64_t sequence = 0;
   };
 
-  // Returns 0 if there has never been a rule.
-  Task<StatusOr<Timestamp>> read_change_time() {
-    for (int count = 0; count < kMarkerCount && !index_.is_likely_available(make_marker_key(marker_index_));
-         ++count)
-      marker_index_ = (marker_index_ + 1) % kMarkerCount;
-    const StatusOr<CatalogEntry> marker = co_await index_.get_entry(make_marker_key(marker_index_));
-    if (marker.ok()) co_return marker->version;
-    if (absl::IsNotFound(marker.status())) co_return 0;
-    marker_index_ = (marker_index_ + 1) % kMarkerCount;
-    co_return marker.status();
-  }
-
   Task<Status> refresh_rules() {
     const Timestamp start = context_.clock.get_time();
-    CO_ASSIGN_OR_RETURN(const Timestamp change_time, co_await read_change_time());
+    CO_ASSIGN_OR_RETURN(const Timestamp change_time, co_await read_change_marker(index_, kMarkerName));
     const bool may_have_changed = scan_time_ <= change_time + kMaxRuleWriteDuration + kMaxClockDifference;
     if (change_time != 0 && (may_have_changed || scan_attempt_time_ + kScanInterval < start)) {
       scan_attempt_time_ = start;
@@ -108,7 +93,6 @@ class RuleServer {
   Timestamp confirmed_at_ = 0;
   Timestamp scan_time_ = 0;  // The start of the latest successful scan.
   Timestamp scan_attempt_time_ = 0;
-  int marker_index_ = 0;
 };
 
 }  // namespace
@@ -117,12 +101,7 @@ std::string format_rule_id(uint64_t id) { return fmt::format("{:016x}", id); }
 
 Task<Status> write_rule(NodeContext& context, Catalog& catalog, pb::Rule rule) {
   const Timestamp time = std::max(rule.created_at(), rule.removed_at());
-  std::vector<Task<Status>> writes;
-  writes.reserve(kMarkerCount);
-  for (int index = 0; index < kMarkerCount; ++index)
-    writes.push_back(catalog.put_entry({make_marker_key(index), static_cast<uint64_t>(time)}));
-  const std::vector<Status> statuses = co_await wait_for_all(context.loop, std::move(writes));
-  for (const Status& status : statuses) CO_RETURN_IF_ERROR(status);
+  CO_RETURN_IF_ERROR(co_await write_change_marker(context.loop, catalog, kMarkerName, time));
   const bool is_removed = rule.removed_at() != 0;
   CO_RETURN_IF_ERROR(co_await catalog.put_entry({kKeyPrefix + format_rule_id(rule.id()), is_removed ? 2U : 1U,
                                                  rule.SerializeAsString(),

@@ -33,25 +33,45 @@ class ClusterStoreClient final : public StoreClient {
     if (absl::IsNotFound(block.status()) && location.has_successor())
       co_return co_await keep_block(location.successor());
     CO_RETURN_IF_ERROR(block.status());
-    CO_ASSIGN_OR_RETURN(const std::string site, co_await reader_.find_segment_site(location.segment_id()));
-    SegmentWriter& writer =
-        permanent_writers_.try_emplace(site, context_, catalog_, SegmentWriter::Lifetime::kPermanent, site)
-            .first->second;
-    const SegmentWriter::PendingLocation kept_location = writer.add_block(*std::move(block));
-    co_await kept_location.wait_until_ready();
-    CO_ASSIGN_OR_RETURN(pb::BlockLocation copy, kept_location.get_value());
-    copy.set_content(location.content());
+    co_return co_await write_copy(std::move(location), *std::move(block), SegmentWriter::Lifetime::kPermanent,
+                                  0);
+  }
+
+  Task<StatusOr<pb::BlockLocation>> extend_block_retention(pb::BlockLocation location,
+                                                           Duration retention) override {
+    CO_ASSIGN_OR_RETURN(SharedBytes block, co_await reader_.read_block(location));
+    const Duration limit = retention < context_.retention ? retention : 0;
+    CO_ASSIGN_OR_RETURN(
+        pb::BlockLocation copy,
+        co_await write_copy(location, std::move(block), SegmentWriter::Lifetime::kRetentionPeriod, limit));
+    copy.set_retention_seconds(limit / kSecond);
+    if (limit != 0) *copy.mutable_successor() = location.successor();
     co_return copy;
   }
 
   bool is_storage_full() const override { return space_.is_full(); }
 
  private:
+  Task<StatusOr<pb::BlockLocation>> write_copy(pb::BlockLocation original, SharedBytes block,
+                                               SegmentWriter::Lifetime lifetime, Duration retention_limit) {
+    CO_ASSIGN_OR_RETURN(const std::string site, co_await reader_.find_segment_site(original.segment_id()));
+    SegmentWriter& writer = copy_writers_
+                                .try_emplace({site, lifetime, retention_limit}, context_, catalog_, lifetime,
+                                             site, retention_limit)
+                                .first->second;
+    const SegmentWriter::PendingLocation location = writer.add_block(std::move(block));
+    co_await location.wait_until_ready();
+    CO_ASSIGN_OR_RETURN(pb::BlockLocation copy, location.get_value());
+    copy.set_content(original.content());
+    co_return copy;
+  }
+
   NodeContext& context_;
   Catalog& catalog_;
   FragmentSender sender_;
   BlockReader reader_;
-  std::map<std::string, SegmentWriter> permanent_writers_;  // By site.
+  // By site, lifetime and retention limit.
+  std::map<std::tuple<std::string, SegmentWriter::Lifetime, Duration>, SegmentWriter> copy_writers_;
   mutable SpaceMonitor space_{context_};
 };
 

@@ -32,6 +32,12 @@ class StoreClient {
   // Copies a block, or its successor if it has expired, to a segment that never expires.
   virtual Task<StatusOr<pb::BlockLocation>> keep_block(pb::BlockLocation location) = 0;
 
+  // Copies a complete block that has a successor to a segment with the retention limit `retention`.
+  virtual Task<StatusOr<pb::BlockLocation>> extend_block_retention(pb::BlockLocation /*location*/,
+                                                                   Duration /*retention*/) {
+    co_return absl::UnimplementedError("this store cannot extend a retention");
+  }
+
   // True if the store nodes have space only for the calls in progress, so that new calls must be shed.
   virtual bool is_storage_full() const = 0;
 };

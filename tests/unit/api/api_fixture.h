@@ -43,7 +43,9 @@ class FakeIndex : public IndexClient {
   Task<StatusOr<ExportPage>> export_calls(ExportQuery /*query*/) override { co_return ExportPage(); }
   Task<StatusOr<Statistics>> read_statistics(StatisticsQuery /*query*/) override { co_return Statistics(); }
   Task<StatusOr<std::vector<NodeCoverage>>> get_coverage() override { co_return coverage; }
-  Task<Status> keep_call(pb::Manifest /*manifest*/, std::vector<pb::Record> kept_fragments) override {
+  Task<Status> add_records(std::vector<pb::Record> /*records*/) override { co_return absl::OkStatus(); }
+  Task<Status> keep_call(pb::Manifest /*manifest*/, std::vector<pb::Record> kept_fragments,
+                         pb::KeepRecord::Reason /*reason*/) override {
     calls.at(0).set_is_kept(true);
     calls.at(0).mutable_fragments()->Add(kept_fragments.begin(), kept_fragments.end());
     co_return absl::OkStatus();

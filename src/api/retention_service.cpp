@@ -1,0 +1,114 @@
+#include "api/retention_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "api/call_retention.h"
+#include "api/finding_retention.h"
+#include "api/subscriber_worker.h"
+#include "correlate/log_version.h"
+
+namespace callcap {
+namespace {
+
+constexpr Duration kPollInterval = kSecond;
+constexpr Duration kMinPassInterval = 2 * kSecond;
+// Bounds the rate of searches if there are many holds.
+constexpr Duration kPassIntervalPerAction = 50 * kMillisecond;
+
+class RetentionService {
+ public:
+  RetentionService(NodeContext& context, IndexClient& index, StoreClient& store)
+      : context_(context), index_(index), store_(store) {}
+
+  Task<> run_service() {
+    FindingRetention findings(context_, index_, store_);
+    ReleasedCallExpiry expiry(context_, index_);
+    context_.loop.spawn_task(repeat_step([&] { return findings.extend_sealed_calls(); }, 2 * kSecond));
+    context_.loop.spawn_task(repeat_step([&] { return expiry.delete_expired_calls(); }, 5 * kSecond));
+    while (true) {
+      co_await sleep_for(context_.loop, kPollInterval);
+      is_leader_ = co_await is_first_api_node();
+      if (is_leader_) (co_await start_passes()).IgnoreError();
+    }
+  }
+
+ private:
+  struct Job {
+    pb::SubscriberAction::Kind kind = pb::SubscriberAction::HOLD;
+    std::optional<SubscriberWorker> worker;
+    Timestamp due_time = 0;  // Monotonic. kMaxTimestamp during a pass.
+  };
+
+  Task<> repeat_step(std::function<Task<Status>()> run_step, Duration interval) {
+    for (Status previous;;) {
+      co_await sleep_for(context_.loop, interval);
+      if (!is_leader_) continue;
+      const Status status = co_await run_step();
+      if (std::exchange(previous, status).ok() && !status.ok())
+        spdlog::warn("cannot apply the retention of single calls yet: {}", get_message(status));
+    }
+  }
+
+  // If an index node serves the API, no other node does the work, so few nodes probe.
+  Task<bool> is_first_api_node() {
+    const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
+    std::vector<const pb::NodeInfo*> nodes;
+    for (const pb::NodeInfo& node : view->get_nodes()) {
+      if (!node.lacks_api() && !node.is_decommissioned() && node.capture_log_version() >= kCaptureLogVersion)
+        nodes.push_back(&node);
+    }
+    if (std::ranges::count_if(nodes, &pb::NodeInfo::is_index) > 1)
+      std::erase_if(nodes, [](const pb::NodeInfo* node) { return !node->is_index(); });
+    const auto own = std::ranges::find(nodes, context_.name, &pb::NodeInfo::name);
+    if (own == nodes.end()) co_return false;
+    for (const pb::NodeInfo* node : std::span(nodes.begin(), own)) {
+      if (!context_.peers.is_suspected(node->name()) &&
+          (co_await context_.peers.send_probe(node->name())).ok())
+        co_return false;
+    }
+    co_return true;
+  }
+
+  Task<Status> start_passes() {
+    CO_ASSIGN_OR_RETURN(const auto actions, co_await read_open_actions(index_));
+    const Duration interval = std::max(kMinPassInterval, std::ssize(actions) * kPassIntervalPerAction);
+    std::set<std::string_view> ids;
+    for (const pb::SubscriberAction& action : actions) {
+      ids.insert(action.id());
+      Job& job = jobs_[action.id()];
+      if (job.due_time == kMaxTimestamp) continue;
+      if (!job.worker || job.kind != action.kind()) {
+        job.worker.emplace(context_, index_, store_, action);
+        job.kind = action.kind();
+      } else if (context_.loop.get_monotonic_time() < job.due_time) {
+        continue;
+      }
+      context_.loop.spawn_task(run_pass(job, interval));
+    }
+    std::erase_if(jobs_, [&](const auto& job) {
+      return job.second.due_time != kMaxTimestamp && !ids.contains(job.first);
+    });
+    co_return absl::OkStatus();
+  }
+
+  Task<> run_pass(Job& job, Duration interval) {
+    job.due_time = kMaxTimestamp;
+    co_await job.worker->run_pass();
+    job.due_time = context_.loop.get_monotonic_time() + interval;
+  }
+
+  NodeContext& context_;
+  IndexClient& index_;
+  StoreClient& store_;
+  bool is_leader_ = false;
+  std::map<std::string, Job> jobs_;  // By the id of the action.
+};
+
+}  // namespace
+
+Task<> run_retention_service(NodeContext& context, IndexClient& index, StoreClient& store) {
+  RetentionService service(context, index, store);
+  co_await service.run_service();
+}
+
+}  // namespace callcap
