@@ -10,6 +10,7 @@ find_package(Threads REQUIRED)
 find_package(ZLIB REQUIRED)
 
 pkg_check_modules(bpf REQUIRED IMPORTED_TARGET libbpf)
+pkg_check_modules(cjose REQUIRED IMPORTED_TARGET cjose)
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
 pkg_check_modules(hwy REQUIRED IMPORTED_TARGET libhwy)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
@@ -24,7 +25,7 @@ find_library(absl_archive libabsl_base.a REQUIRED)
 cmake_path(GET absl_archive PARENT_PATH archive_directory)
 file(GLOB static_archives ${archive_directory}/libabsl_*.a)
 foreach(name jemalloc_pic rocksdb gflags snappy bz2 lz4 zstd protobuf xxhash opencore-amrnb opencore-amrwb opus pugixml
-             spandsp)
+             spandsp cjose jansson)
   list(APPEND static_archives ${archive_directory}/lib${name}.a)
 endforeach()
 

@@ -8,11 +8,14 @@ import {renderPolicyPage} from './policy_page.js';
 import {renderSearchPage} from './search_page.js';
 import {renderSignInPage} from './sign_in_page.js';
 import {renderStatisticsPage} from './statistics_page.js';
+import {finishSingleSignOn, renderCommandApprovalPage} from './single_sign_on.js';
 import {getToken, removeToken, shareToken} from './token.js';
 
 const main = /** @type {HTMLElement} */ (document.querySelector('main'));
 const lookupForm = /** @type {HTMLFormElement} */ (document.getElementById('lookup'));
 let navigationCount = 0;
+/** @type {unknown[]} The sign-in page shows it once. */
+const signInErrors = [];
 
 /** @param {string} text A typed address may have a "%" that starts no escape. */
 function decodeArgument(text) {
@@ -25,7 +28,7 @@ function decodeArgument(text) {
 
 /** @returns {Promise<HTMLElement>} */
 async function renderRoute() {
-  if (!getToken()) return renderSignInPage(() => showRoute());
+  if (!getToken()) return renderSignInPage(() => showRoute(), signInErrors.pop());
   const [, page, argument] = location.hash.match(/^#\/(\w+)[/?]?(.*)$/) ?? [];
   try {
     if ((page === 'calls' || page === 'provisional') && argument) {
@@ -33,6 +36,7 @@ async function renderRoute() {
     }
     if (page === 'statistics') return await renderStatisticsPage(new URLSearchParams(argument), navigateTo);
     if (page === 'health') return await renderHealthPage(argument === 'all');
+    if (page === 'login') return await renderCommandApprovalPage(argument);
     if (page === 'policy') return await renderPolicyPage();
     if (page === 'maintenance') return await renderMaintenancePage();
     return await renderSearchPage(new URLSearchParams(argument), navigateTo);
@@ -109,4 +113,4 @@ addEventListener('pagehide', () => {
 addEventListener('pageshow', ({persisted}) => persisted && location.reload());
 // A reload asks for current results.
 history.replaceState(null, '');
-shareToken(showRoute);
+finishSingleSignOn().catch((error) => signInErrors.push(error)).then(() => shareToken(showRoute));

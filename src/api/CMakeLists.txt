@@ -1,5 +1,5 @@
 callcap_add_module(api
-  DEPENDS callcap_index callcap_rules callcap_store callcap_cluster callcap_codec callcap_dump callcap_manifest Boost::headers PkgConfig::zstd
+  DEPENDS callcap_index callcap_oidc callcap_rules callcap_store callcap_cluster callcap_codec callcap_dump callcap_manifest Boost::headers PkgConfig::zstd
   TEST_DEPENDS callcap_client callcap_simulator PkgConfig::httplib)
 
 set(web_directory ${PROJECT_SOURCE_DIR}/web)

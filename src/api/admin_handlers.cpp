@@ -18,11 +18,14 @@ HttpResponse make_confirmation(const std::string& message) {
   return make_json_response({{"message", message}});
 }
 
+Json make_time_json(Timestamp time) { return time == 0 ? Json() : Json(format_time(time)); }
+
 Json make_token_json(const pb::Token& token) {
   return {{"name", token.name()},
           {"scope", get_scope_name(token.scope())},
           {"created_at", format_time(token.created_at())},
-          {"revoked_at", token.revoked_at() == 0 ? Json() : Json(format_time(token.revoked_at()))}};
+          {"revoked_at", make_time_json(token.revoked_at())},
+          {"expires_at", make_time_json(token.expires_at())}};
 }
 
 ApiResult refuse_deletion(const ApiRequest& request, const std::string& id) {
@@ -104,8 +107,9 @@ ApiResult delete_call(const ApiRequest& request, pb::Manifest manifest) {
 }
 
 ApiResult get_identity(const ApiRequest& request) {
-  return make_json_response(
-      {{"name", request.token.name()}, {"scope", get_scope_name(request.token.scope())}});
+  Json body = {{"name", request.token.name()}, {"scope", get_scope_name(request.token.scope())}};
+  if (request.token.expires_at() != 0) body["expires_at"] = format_time(request.token.expires_at());
+  return make_json_response(body);
 }
 
 ApiResult list_tokens(const ApiRequest& request) {
@@ -123,6 +127,8 @@ ApiResult create_token(const ApiRequest& request) {
   token.set_name(request.argument);
   token.set_scope(scope);
   token.set_created_at(backend.node.clock.get_time());
+  ASSIGN_OR_RETURN(const uint32_t seconds, request.http.get_integer("validity_seconds", 1, UINT32_MAX, 0));
+  if (seconds != 0) token.set_expires_at(token.created_at() + seconds * kSecond);
   RETURN_IF_ERROR(
       request.write_audit_entry("create_token", token.name() + " scope=" + get_scope_name(scope)));
   Json body = make_token_json(token);

@@ -52,6 +52,7 @@ constexpr Route kRoutes[] = {
      "by interval peer node since until on time_zone"},
     {"GET", "v1/status", pb::Token::SIGNALING, get_cluster_status, "brief"},
     {"GET", "metrics", pb::Token::SIGNALING, get_metrics},
+    {"POST", "v1/login/commands/*", pb::Token::SIGNALING, approve_command_sign_in},
     {"GET", "v1/identity", pb::Token::SIGNALING, get_identity},
     {"DELETE", "v1/calls/*/keep", pb::Token::ADMIN, handle_call<release_call>},
     {"GET", "v1/holds", pb::Token::ADMIN, list_holds_and_kept_calls, "page_token"},
@@ -66,7 +67,7 @@ constexpr Route kRoutes[] = {
      "resume_dtmf"},
     {"DELETE", "v1/rules/*", pb::Token::ADMIN, remove_rule},
     {"GET", "v1/tokens", pb::Token::ADMIN, list_tokens},
-    {"POST", "v1/tokens/*", pb::Token::ADMIN, create_token, "scope"},
+    {"POST", "v1/tokens/*", pb::Token::ADMIN, create_token, "scope validity_seconds"},
     {"DELETE", "v1/tokens/*", pb::Token::ADMIN, revoke_token},
     {"GET", "v1/audit", pb::Token::ADMIN, list_audit_entries,
      "since until on time_zone page_size page_token"},
@@ -75,6 +76,12 @@ constexpr Route kRoutes[] = {
     {"POST", "v1/nodes/*/maintenance", pb::Token::ADMIN, start_maintenance, "duration_seconds force"},
     {"DELETE", "v1/nodes/*/maintenance", pb::Token::ADMIN, end_maintenance, "if_ready"},
     {"POST", "v1/nodes/*/join-token", pb::Token::ADMIN, issue_join_token, "roles addresses validity_seconds"},
+};
+// These need no token.
+constexpr Route kSignInRoutes[] = {
+    {"GET", "v1/login", pb::Token::SIGNALING, get_sign_in_methods},
+    {"POST", "v1/login", pb::Token::SIGNALING, start_sign_in, "redirect_uri"},
+    {"POST", "v1/login/session", pb::Token::SIGNALING, finish_sign_in, "redirect_uri verifier code state"},
 };
 constexpr Route kJoinRoute = {"POST", "v1/join", pb::Token::SIGNALING, nullptr, "public_key"};
 
@@ -167,6 +174,12 @@ HttpResponse create_response(ApiBackend& backend, const HttpRequest& request) {
   if (request.method == "GET" && request.path.size() <= 1) {
     const std::string name = request.path.empty() ? "index.html" : request.path[0];
     if (std::optional<HttpResponse> response = serve_web_asset(name)) return *std::move(response);
+  }
+  for (const Route& route : kSignInRoutes) {
+    if (!match_route(route, request)) continue;
+    const Status status = check_parameter_names(route, request);
+    ApiResult result = status.ok() ? route.handler({backend, request}) : status;
+    return result.ok() ? *std::move(result) : make_error_response(result.status());
   }
   if (match_route(kJoinRoute, request)) {
     ApiResult result = handle_join_request(backend, request);

@@ -7,6 +7,7 @@
 #include "api/stop_assessment.h"
 #include "cluster/node_context.h"
 #include "index/index_client.h"
+#include "oidc/oidc_options.h"
 #include "store/store_client.h"
 
 namespace callcap {
@@ -27,6 +28,7 @@ struct ApiOptions {
   size_t download_memory_allowance = size_t{8} << 20;
   size_t shared_download_memory_size = size_t{1} << 30;
   EtcdMembers etcd_members;
+  OidcOptions oidc;
 };
 
 // The HTTPS API and the web page, on their own threads. The destructor stops them and waits for requests in

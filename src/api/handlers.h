@@ -35,6 +35,7 @@ struct ApiBackend {
   ApiCounters counters;
   ClusterReportCache cluster_reports;
   ClusterMetrics cluster_metrics;
+  std::atomic<int> sign_in_count;  // Of the requests that wait for the identity provider.
 
   // Calls `create_task` on the event loop and blocks until the task has finished.
   template <typename Function>
@@ -101,6 +102,12 @@ ApiResult get_action(const ApiRequest& request);
 ApiResult list_rules(const ApiRequest& request);
 ApiResult add_rule(const ApiRequest& request);
 ApiResult remove_rule(const ApiRequest& request);
+
+// These three get no token.
+ApiResult get_sign_in_methods(const ApiRequest& request);
+ApiResult start_sign_in(const ApiRequest& request);
+ApiResult finish_sign_in(const ApiRequest& request);
+ApiResult approve_command_sign_in(const ApiRequest& request);
 
 ApiResult get_identity(const ApiRequest& request);
 ApiResult list_tokens(const ApiRequest& request);

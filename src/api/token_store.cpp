@@ -27,6 +27,11 @@ Status check_token_name(std::string_view name) {
       "token name is \"{}\", expected 1 to {} letters, digits, '.', '_', '-' or '@'", name, kMaxNameSize));
 }
 
+CatalogEntry make_token_entry(std::string key, const pb::Token& token) {
+  return {std::move(key), token.revoked_at() == 0 ? kCreatedVersion : kRevokedVersion,
+          token.SerializeAsString(), token.expires_at() == 0 ? kMaxTimestamp : token.expires_at()};
+}
+
 }  // namespace
 
 std::string get_scope_name(pb::Token::Scope scope) {
@@ -52,7 +57,7 @@ Task<StatusOr<pb::Token>> TokenStore::authenticate_secret(std::string secret) {
     co_return add_context(entry.status(), "cannot verify the token");
   if (!entry.ok() || !token.ParseFromString(entry->value) || token.revoked_at() != 0 ||
       token.name() == kClusterAdminName) {
-    co_return absl::UnauthenticatedError("the token is unknown or revoked");
+    co_return absl::UnauthenticatedError("the token is unknown or revoked, or has expired");
   }
   co_return token;
 }
@@ -79,14 +84,22 @@ Task<StatusOr<std::string>> TokenStore::create_token(pb::Token token) {
   }
   const std::string secret = generate_token();
   const std::string key = kTokenKeyPrefix + hash_token(secret);
-  CO_RETURN_IF_ERROR(co_await catalog_.put_entry({key, kCreatedVersion, token.SerializeAsString()}));
+  CO_RETURN_IF_ERROR(co_await catalog_.put_entry(make_token_entry(key, token)));
   // Of two concurrent creations, at least one reads the other here.
   CO_ASSIGN_OR_RETURN(const std::vector<StoredToken> current, co_await load_tokens());
   if (std::ranges::count_if(current, has_name) <= 1) co_return secret;
   token.set_revoked_at(token.created_at());
-  CO_RETURN_IF_ERROR(co_await catalog_.put_entry({key, kRevokedVersion, token.SerializeAsString()}));
+  CO_RETURN_IF_ERROR(co_await catalog_.put_entry(make_token_entry(key, token)));
   co_return absl::UnavailableError(
       fmt::format("another request is creating a token named \"{}\"", token.name()));
+}
+
+Task<Status> TokenStore::add_session(pb::Token token, std::string hash) {
+  const std::string key = kTokenKeyPrefix + hash;
+  const StatusOr<CatalogEntry> existing = co_await catalog_.get_entry(key);
+  if (existing.ok()) co_return absl::InvalidArgumentError("this sign-in has already been approved");
+  if (!absl::IsNotFound(existing.status())) co_return existing.status();
+  co_return co_await catalog_.put_entry(make_token_entry(key, token));
 }
 
 Task<StatusOr<std::vector<pb::Token>>> TokenStore::list_tokens() {
@@ -109,7 +122,7 @@ Task<Status> TokenStore::revoke_token(std::string name, Timestamp now) {
   for (auto& [key, token] : existing) {
     // A revoked token is written again, in case an earlier attempt did not reach a quorum.
     if (token.revoked_at() == 0) token.set_revoked_at(now);
-    CO_RETURN_IF_ERROR(co_await catalog_.put_entry({key, kRevokedVersion, token.SerializeAsString()}));
+    CO_RETURN_IF_ERROR(co_await catalog_.put_entry(make_token_entry(key, token)));
   }
   co_return absl::OkStatus();
 }

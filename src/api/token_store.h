@@ -21,12 +21,14 @@ class TokenStore {
   TokenStore(Catalog& catalog, std::string admin_token_hash)
       : catalog_(catalog), admin_token_hash_(std::move(admin_token_hash)) {}
 
-  // Returns Unauthenticated for an unknown or revoked secret.
+  // Returns Unauthenticated for an unknown, expired or revoked secret.
   Task<StatusOr<pb::Token>> authenticate_secret(std::string secret);
   // As above, but while the catalog is unavailable it repeats its last acceptance of `secret`.
   Task<StatusOr<pb::Token>> authenticate_scraper(std::string secret);
   // Returns the secret.
   Task<StatusOr<std::string>> create_token(pb::Token token);
+  // Adds a token that expires, and whose name need not be unique. `hash` is that of its secret.
+  Task<Status> add_session(pb::Token token, std::string hash);
   // Sorted by name. Includes revoked tokens.
   Task<StatusOr<std::vector<pb::Token>>> list_tokens();
   Task<Status> revoke_token(std::string name, Timestamp now);

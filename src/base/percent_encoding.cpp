@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <fmt/format.h>
 
 namespace callcap {
 
@@ -17,6 +18,23 @@ std::string decode_percent(std::string_view text) {
     }
   }
   return decoded;
+}
+
+std::string encode_percent(std::string_view text) {
+  std::string encoded;
+  for (const unsigned char byte : text) {
+    const bool is_unreserved = absl::ascii_isalnum(byte) || byte == '-' || byte == '_' || byte == '.';
+    encoded += is_unreserved ? std::string(1, static_cast<char>(byte)) : fmt::format("%{:02X}", byte);
+  }
+  return encoded;
+}
+
+std::string encode_query(const std::map<std::string, std::string>& parameters) {
+  std::string query;
+  for (const auto& [name, value] : parameters) {
+    if (!value.empty()) query += (query.empty() ? "" : "&") + name + '=' + encode_percent(value);
+  }
+  return query;
 }
 
 }  // namespace callcap

@@ -2,6 +2,7 @@
 
 #include "cli/client_command.h"
 #include "cli/commands.h"
+#include "cli/option_types.h"
 #include "client/text_format.h"
 #include "client/text_table.h"
 
@@ -9,10 +10,10 @@ namespace callcap {
 namespace {
 
 void print_tokens(const Json& body) {
-  TextTable table({"NAME", "SCOPE", "CREATED", "REVOKED"});
+  TextTable table({"NAME", "SCOPE", "CREATED", "REVOKED", "EXPIRES"});
   for (const Json& token : body.at("tokens")) {
     table.add_row({get_text(token, "name"), get_text(token, "scope"), get_text(token, "created_at"),
-                   get_text(token, "revoked_at")});
+                   get_text(token, "revoked_at"), get_text(token, "expires_at")});
   }
   fmt::print("{}", table.render_text());
 }
@@ -21,6 +22,7 @@ void add_token_command(CommandLine& command_line) {
   struct Options {
     std::string name;
     std::string scope;
+    Duration validity = 0;
     bool prints_json = false;
   };
   auto options = std::make_shared<Options>();
@@ -33,9 +35,14 @@ void add_token_command(CommandLine& command_line) {
   create.add_option("--scope", options->scope, "What the token may do")
       ->required()
       ->check(CLI::IsMember({"signaling", "media", "admin"}));
+  add_duration_option(create, "--validity", options->validity, kSecond, 36500 * kDay,
+                      "Time after which the token expires (default: never)")
+      ->default_str("");
   set_client_action(command_line, create, [options](const ApiClient& client) {
-    const std::string target =
-        make_request_target({"v1", "tokens", options->name}, {{"scope", options->scope}});
+    const std::string target = make_request_target(
+        {"v1", "tokens", options->name},
+        {{"scope", options->scope},
+         {"validity_seconds", options->validity == 0 ? "" : std::to_string(options->validity / kSecond)}});
     return handle_response(
         client.send_request("POST", target),
         [](const Json& body) { fmt::print("{}\n", get_text(body, "token")); }, kUsageExitCode);

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "base/ip_prefix.h"
+#include "cli/saved_session.h"
 #include "client/local_time_zone.h"
 #include "client/text_format.h"
 #include "client/text_table.h"
@@ -61,10 +62,14 @@ void ConnectionOptions::add_options(CLI::App& command) {
       ->group("Connection");
 }
 
+std::vector<std::string> ConnectionOptions::list_urls() const {
+  return absl::StrSplit(urls, ',', absl::SkipWhitespace());
+}
+
 StatusOr<ApiClient> ConnectionOptions::create_client() const {
-  std::vector<std::string> url_list = absl::StrSplit(urls, ',', absl::SkipWhitespace());
+  std::vector<std::string> url_list = list_urls();
   std::ranges::shuffle(url_list, std::random_device());  // Spreads the load of many clients.
-  return ApiClient::create_client({url_list, token, ca_file});
+  return ApiClient::create_client({url_list, token.empty() ? load_session_token(url_list) : token, ca_file});
 }
 
 void TimeOptions::add_options(CLI::App& command) {

@@ -18,6 +18,8 @@ struct ConnectionOptions {
   std::string ca_file;
 
   void add_options(CLI::App& command);
+  std::vector<std::string> list_urls() const;
+  // Without a token, it uses that of `callcap login`.
   StatusOr<ApiClient> create_client() const;
 };
 

@@ -27,6 +27,7 @@ void add_dtmf_command(CommandLine& command_line);
 void add_status_command(CommandLine& command_line);
 void add_maintenance_command(CommandLine& command_line);
 void add_retention_commands(CommandLine& command_line);
+void add_login_command(CommandLine& command_line);
 void add_rule_command(CommandLine& command_line);
 void add_admin_commands(CommandLine& command_line);
 

@@ -40,7 +40,8 @@ void add_commands(callcap::CommandLine& command_line, const std::string& name) {
        {callcap::add_fetch_command, callcap::add_show_command, callcap::add_search_command,
         callcap::add_stats_command, callcap::add_export_command, callcap::add_audio_command,
         callcap::add_dtmf_command, callcap::add_status_command, callcap::add_maintenance_command,
-        callcap::add_retention_commands, callcap::add_rule_command, callcap::add_admin_commands}) {
+        callcap::add_retention_commands, callcap::add_login_command, callcap::add_rule_command,
+        callcap::add_admin_commands}) {
     add_command(command_line);
     if (command_line.has_command(name)) return;
   }

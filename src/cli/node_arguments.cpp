@@ -6,6 +6,7 @@
 #include "capture/bpf/abi.h"
 #include "cli/config_file.h"
 #include "cli/object_store_options.h"
+#include "cli/oidc_options.h"
 #include "cli/option_types.h"
 #include "cluster/credentials.h"
 #include "node/machine.h"
@@ -50,6 +51,7 @@ NodeArguments::NodeArguments(CLI::App& command) : command_(command) {
   command_.option_defaults()->group("Budgets, beyond which a sniffer sheds new calls");
   add_budget_options();
   add_object_store_options(command_, options_);
+  add_oidc_options(command_, options_.oidc, oidc_groups_);
 }
 
 void NodeArguments::add_node_options() {
@@ -178,6 +180,7 @@ StatusOr<NodeOptions> NodeArguments::resolve_options() {
   RETURN_IF_ERROR(resolve_addresses());
   RETURN_IF_ERROR(resolve_capture());
   RETURN_IF_ERROR(resolve_object_store_options(options_));
+  RETURN_IF_ERROR(resolve_oidc_options(options_.oidc, oidc_groups_));
   if (options_.failure_domain.empty()) options_.failure_domain = get_host_name();
   for (const auto& [option, value] :
        {std::pair("--failure-domain", options_.failure_domain), std::pair("--site", options_.site)})

@@ -31,6 +31,7 @@ class NodeArguments {
   NodeOptions options_;
   std::string config_file_;
   std::vector<std::string> roles_;
+  std::vector<std::string> oidc_groups_;
   std::vector<std::string> etcd_urls_;
   std::string rpc_endpoint_;
   std::string http_endpoint_;

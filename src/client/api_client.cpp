@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "base/percent_encoding.h"
 #include "client/api_connection.h"
 #include "client/hedged_request.h"
 
@@ -19,25 +20,13 @@ constexpr auto kSlowHedgeDelay = 2s;
 constexpr auto kReadTimeout = 30s;
 constexpr auto kModificationTimeout = 300s;
 
-std::string encode_component(std::string_view text) {
-  std::string encoded;
-  for (const unsigned char byte : text) {
-    const bool is_unreserved = absl::ascii_isalnum(byte) || byte == '-' || byte == '_' || byte == '.';
-    encoded += is_unreserved ? std::string(1, static_cast<char>(byte)) : fmt::format("%{:02X}", byte);
-  }
-  return encoded;
-}
-
 }  // namespace
 
 std::string make_request_target(const std::vector<std::string>& segments, const QueryParameters& parameters) {
   std::string target;
-  for (const std::string& segment : segments) target += '/' + encode_component(segment);
-  char separator = '?';
-  for (const auto& [name, value] : parameters) {
-    if (!value.empty()) target += std::exchange(separator, '&') + name + '=' + encode_component(value);
-  }
-  return target;
+  for (const std::string& segment : segments) target += '/' + encode_percent(segment);
+  const std::string query = encode_query(parameters);
+  return query.empty() ? target : target + '?' + query;
 }
 
 StatusOr<ApiClient> ApiClient::create_client(ClientOptions options) {
@@ -50,7 +39,8 @@ StatusOr<ApiClient> ApiClient::create_client(ClientOptions options) {
   absl::StripAsciiWhitespace(&options.token);
   if (options.token.empty() || !std::ranges::all_of(options.token, absl::ascii_isgraph)) {
     return absl::InvalidArgumentError(
-        "no valid token is given: set CALLCAP_TOKEN or --token, for example to the content of admin.token");
+        "no valid token is given: set CALLCAP_TOKEN or --token, for example to the content of admin.token, "
+        "or run `callcap login`");
   }
   if (!options.ca_file.empty() && access(options.ca_file.c_str(), R_OK) != 0) {
     return make_system_error(errno, "cannot read the CA file " + options.ca_file);

@@ -148,6 +148,7 @@ class Node {
     }
     if (!options_.http_endpoint) return absl::OkStatus();
     server.listen_endpoint = *options_.http_endpoint;
+    server.oidc = options_.oidc;
     server.admin_token_hash = credentials_.admin_token_hash;
     server.etcd_members = {options_.etcd_urls, [files = credentials_.files](const EtcdUrl& url) {
                              return EtcdClient({url}, files).probe_members();

@@ -5,6 +5,7 @@
 #include "capture/kernel_source.h"
 #include "cluster/etcd_client.h"
 #include "object_store/s3_options.h"
+#include "oidc/oidc_options.h"
 #include "sniffer/sniffer_role.h"
 
 namespace callcap {
@@ -37,6 +38,7 @@ struct NodeOptions {
   Duration rtp_header_retention = 0;
   S3Options object_store;
   Duration object_store_after = kHour;
+  OidcOptions oidc;
   Duration clock_offset = 0;
   KernelSourceOptions capture;
   SnifferOptions sniffer;

@@ -9,7 +9,8 @@ StatusOr<const CurlLibrary*> CurlLibrary::load_once() {
   static const StatusOr<CurlLibrary> library = []() -> StatusOr<CurlLibrary> {
     void* handle = dlopen("libcurl.so.4", RTLD_NOW);
     if (!handle)
-      return absl::FailedPreconditionError(fmt::format("--object-store needs libcurl: {}", dlerror()));
+      return absl::FailedPreconditionError(
+          fmt::format("--object-store and --oidc-issuer need libcurl: {}", dlerror()));
     return CurlLibrary(handle);
   }();
   RETURN_IF_ERROR(library.status());

@@ -27,6 +27,7 @@ class CurlLibrary {
   CALLCAP_CURL_FUNCTION(easy_getinfo);
   CALLCAP_CURL_FUNCTION(easy_header);
   CALLCAP_CURL_FUNCTION(easy_init);
+  CALLCAP_CURL_FUNCTION(easy_perform);
   CALLCAP_CURL_FUNCTION(easy_setopt);
   CALLCAP_CURL_FUNCTION(easy_strerror);
   CALLCAP_CURL_FUNCTION(free);

@@ -1,0 +1,1 @@
+callcap_add_module(oidc DEPENDS callcap_object_store callcap_proto PkgConfig::cjose)
