@@ -19,7 +19,11 @@ def add_rules(cluster: Cluster, count: int) -> None:
     """The rules select no call, so that both clusters encode the same payloads."""
 
     def add_rule(index: int) -> None:
-        selections = [f"--number=+3360{index:07}", f"--peer=2001:db8:ffff:{index:x}::/64", f"--header=X-Id={index}"]
+        selections = [
+            f"--number=+3360{index:07}",
+            f"--peer=2001:db8:ffff:{index:x}::/64",
+            f"--header=X-Id={index}",
+        ]
         cluster.run_client("rule", "add", selections[index % 3], "--record=headers")
 
     with ThreadPoolExecutor(4) as pool:
@@ -51,8 +55,11 @@ def main() -> None:
         for _ in range(arguments.runs):
             scenarios = [{**scenario, "seed": secrets.randbelow(10**9)}] * 2
             without_rules, with_rules = pool.map(measure_cpu, clusters, scenarios)
-            print(f"{without_rules:.0f} ns per observation without rules, {with_rules:.0f} ns with them: "
-                  f"{with_rules / without_rules - 1:+.1%}", flush=True)
+            print(
+                f"{without_rules:.0f} ns per observation without rules, {with_rules:.0f} ns with them: "
+                f"{with_rules / without_rules - 1:+.1%}",
+                flush=True,
+            )
 
 
 if __name__ == "__main__":

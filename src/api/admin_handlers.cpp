@@ -60,6 +60,8 @@ ApiResult keep_call(const ApiRequest& request, pb::Manifest manifest) {
   RETURN_IF_ERROR(request.write_audit_entry("keep", manifest.id()));
   RETURN_IF_ERROR(backend.run_on_loop(
       [&] { return copy_and_keep_call(backend.node, backend.index, backend.store, manifest); }));
+  backend.run_on_loop([&] { return note_kept_call(backend.node, backend.index, manifest.id()); })
+      .IgnoreError();
   return make_confirmation(fmt::format("call {} is kept until it is released or deleted", manifest.id()));
 }
 

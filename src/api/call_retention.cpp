@@ -22,6 +22,7 @@ constexpr Duration kIntentPollInterval = 200 * kMillisecond;
 constexpr Duration kDeletionTimeout = kMinute;
 // How far the clock of a replica may lag that of a node that keeps a call.
 constexpr Duration kMaxReplicaClockLag = 10 * kSecond;
+constexpr char kNewlyKeptPrefix[] = "newly-kept/";
 constexpr char kReleasePrefix[] = "released/";
 constexpr char kReleaseMarkerName[] = "released";
 // A release has written its records within this time of its entry, or has failed.
@@ -150,6 +151,30 @@ Task<Status> delete_unkept_call(NodeContext& context, IndexClient& index, pb::Ma
   if (status.ok()) co_return to_unavailable(co_await index.delete_call(std::move(manifest), deadline));
   (co_await withdraw_intent(index, intent)).IgnoreError();
   co_return status;
+}
+
+Task<Status> note_kept_call(NodeContext& context, Catalog& catalog, std::string id) {
+  const Timestamp now = context.clock.get_time();
+  return catalog.put_entry({kNewlyKeptPrefix + id, static_cast<uint64_t>(now), id, now + 15 * kSecond});
+}
+
+Task<StatusOr<SearchPage>> find_kept_calls(IndexClient& index, std::string page_token) {
+  constexpr size_t kPageSize = 1000;
+  CO_ASSIGN_OR_RETURN(const auto notes, co_await index.scan_entries(kNewlyKeptPrefix, "", SIZE_MAX));
+  CO_ASSIGN_OR_RETURN(SearchPage page,
+                      co_await index.search_calls(
+                          {.lists_only_kept = true, .page_size = kPageSize, .page_token = page_token}));
+  if (page.missing_part) co_return absl::UnavailableError(page.missing_part->message);
+  // The last page lists the noted calls that no page has. One from an earlier page can appear twice.
+  if (!page.next_page_token.empty()) co_return page;
+  for (const CatalogEntry& note : notes) {
+    if (std::ranges::count(page.calls, note.value, &CallSummary::id) > 0) continue;
+    CO_ASSIGN_OR_RETURN(const std::vector<pb::Manifest> calls, co_await index.find_calls(note.value));
+    for (const pb::Manifest& call : calls) {
+      if (call.keep_state().is_kept_directly()) page.calls.push_back(make_call_summary(call));
+    }
+  }
+  co_return page;
 }
 
 Task<Status> release_kept_call(NodeContext& context, IndexClient& index, pb::Manifest manifest,

@@ -13,6 +13,11 @@ Task<Status> copy_and_keep_call(NodeContext& context, IndexClient& index, StoreC
                                 pb::Manifest manifest,
                                 pb::KeepRecord::Reason reason = pb::KeepRecord::DIRECT);
 
+// A search finds a call as kept only once the replicas have stored its row. Until then, this entry lists it.
+Task<Status> note_kept_call(NodeContext& context, Catalog& catalog, std::string id);
+// Returns the calls that are kept by their id.
+Task<StatusOr<SearchPage>> find_kept_calls(IndexClient& index, std::string page_token);
+
 // Withdraws `reason` from a kept call. Without another one, ReleasedCallExpiry deletes it at the end of its
 // retention.
 Task<Status> release_kept_call(NodeContext& context, IndexClient& index, pb::Manifest manifest,

@@ -3,6 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "api/call_retention.h"
 #include "api/handlers.h"
 #include "api/subscriber_number.h"
 #include "api/subscriber_store.h"
@@ -83,7 +84,7 @@ ApiResult handle_subscriber(const ApiRequest& request, bool needs_calls,
         fmt::format("number {} is ambiguous; give one of these with its country code: {}", subscriber.number,
                     fmt::join(candidates, ", "));
     return make_json_response(
-        {{"error", "ambiguous_number"}, {"message", message}, {"candidates", candidates}}, 400);
+        {{"error", "invalid_request"}, {"message", message}, {"candidates", candidates}}, 400);
   }
   if (!subscriber.number.starts_with('+') && subscriber.is_truncated)
     return absl::InvalidArgumentError(
@@ -98,9 +99,9 @@ std::string describe_progress(const Action& action, const pb::SubscriberProgress
   std::string text = fmt::format("{} calls are {}", progress.done_count(), verb);
   if (!progress.has_full_pass()) text += " so far";
   if (progress.spared_count() > 0) {
-    text += fmt::format(is_erasure ? "; {} kept calls are spared, and need --include-kept"
-                                   : "; {} stay kept, by their id or by another hold",
-                        progress.spared_count());
+    text += fmt::format("; {} {}", progress.spared_count(),
+                        is_erasure ? "kept calls are spared, and need --include-kept"
+                                   : "stay kept, by their id or by another hold");
   }
   if (progress.unsealed_count() > 0)
     text += fmt::format("; {} will be {} once they are sealed", progress.unsealed_count(), verb);
@@ -208,17 +209,14 @@ ApiResult release_hold(const ApiRequest& request) {
 ApiResult list_holds_and_kept_calls(const ApiRequest& request) {
   ApiBackend& backend = request.backend;
   RETURN_IF_ERROR(request.write_audit_entry("list_holds", ""));
-  const SearchQuery query{.lists_only_kept = true,
-                          .page_size = kSearchPageSize,
-                          .page_token = request.http.get_parameter("page_token")};
+  const std::string page_token = request.http.get_parameter("page_token");
   ASSIGN_OR_RETURN(const SearchPage page,
-                   backend.run_on_loop([&] { return backend.index.search_calls(query); }));
-  if (page.missing_part) return absl::UnavailableError(page.missing_part->message);
+                   backend.run_on_loop([&] { return find_kept_calls(backend.index, page_token); }));
   Json calls = Json::array();
   for (const CallSummary& call : page.calls) calls.push_back(make_call_json(call));
   Json body = make_page_json("calls", calls, page.next_page_token);
-  body["holds"] = body["erasures"] = Json::array();
-  if (!query.page_token.empty()) return make_json_response(body);
+  for (const char* name : {"holds", "erasures"}) body[name] = Json::array();
+  if (!page_token.empty()) return make_json_response(body);
   ASSIGN_OR_RETURN(const auto actions, backend.run_on_loop([&] { return read_open_actions(backend.index); }));
   const std::vector<StatusOr<Json>> items = backend.run_on_loop([&] {
     std::vector<Task<StatusOr<Json>>> reads;

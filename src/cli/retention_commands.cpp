@@ -31,7 +31,7 @@ StatusOr<int> follow_action(const ApiClient& client, StatusOr<ApiResponse> respo
   using Clock = std::chrono::steady_clock;
   Json action;
   const auto store_action = [&](const Json& body) { action = body; };
-  if (StatusOr<int> result = handle_response(response, store_action, kUsageExitCode); result != 0)
+  if (StatusOr<int> result = handle_response(response, store_action, kUsageExitCode); result.value_or(1) != 0)
     return result;
   const Clock::time_point start = Clock::now();
   const auto is_running = [&] {
@@ -91,7 +91,8 @@ StatusOr<int> list_holds(const ApiClient& client, bool prints_json) {
   };
   do {
     const std::string target = make_request_target({"v1", "holds"}, {{"page_token", page_token}});
-    if (StatusOr<int> result = handle_response(client.send_request("GET", target), add_page); result != 0)
+    if (StatusOr<int> result = handle_response(client.send_request("GET", target), add_page);
+        result.value_or(1) != 0)
       return result;
   } while (!page_token.empty());
   all.erase("next_page_token");
@@ -117,7 +118,7 @@ StatusOr<int> erase_number(const ApiClient& client, const RetentionOptions& opti
   };
   if (StatusOr<int> result =
           handle_response(client.send_request("GET", make_target()), print_plan, kUsageExitCode);
-      result != 0)
+      result.value_or(1) != 0)
     return result;
   if (options.is_confirmed)
     return follow_action(client, client.send_request("POST", make_target()), options.prints_json);

@@ -59,7 +59,7 @@ constexpr std::pair<std::string_view, RoleMask> kRequiredRoles[] = {
     {kFindPendingCall.name, kApiRole},
     {kAppendDeletionLog.name, kIndexRole | kApiRole},
     {kCheckSegments.name, kApiRole},
-    {kFollowRules.name, kSnifferRole | kStoreRole},
+    {kFollowRules.name, kSnifferRole | kStoreRole | kApiRole},
     {kGetClusterMetrics.name, kApiRole},
 };
 

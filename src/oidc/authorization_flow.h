@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "base/status.h"
 #include "oidc/oidc_options.h"
 

@@ -52,9 +52,21 @@ class IdentityProvider:
         self.host = Host(stack, namespace, directory)
         self.url = f"https://{address}:{PORT}"
         self.issuer = f"{self.url}/api/oidc"
-        run_command(CALLCAP, "issue-certificate", "--credentials", credentials, "--name", "provider",
-                    "--address", address, "--output-directory", directory / "tls")
-        shutil.copytree(PACKAGE_DIRECTORY / "webapp", directory / "webapp", ignore=shutil.ignore_patterns("config.json"))
+        run_command(
+            CALLCAP,
+            "issue-certificate",
+            "--credentials",
+            credentials,
+            "--name",
+            "provider",
+            "--address",
+            address,
+            "--output-directory",
+            directory / "tls",
+        )
+        shutil.copytree(
+            PACKAGE_DIRECTORY / "webapp", directory / "webapp", ignore=shutil.ignore_patterns("config.json")
+        )
         shutil.copy(PACKAGE_DIRECTORY / "templates/config.json", directory / "webapp")
         groups_format = '"data-format":{"groups":{"multiple":true,"read":true,"write":true},"picture"'
         with sqlite3.connect(directory / "database") as database:
@@ -63,34 +75,84 @@ class IdentityProvider:
         self.process = self.host.start_command("glewlwyd", "glewlwyd", "--config-file=config")
         self.host.wait_for_port(PORT)
         self.opener = urllib.request.build_opener(
-            urllib.request.ProxyHandler({}), urllib.request.HTTPCookieProcessor(http.cookiejar.CookieJar()),
-            urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=credentials / "ca.pem")))
+            urllib.request.ProxyHandler({}),
+            urllib.request.HTTPCookieProcessor(http.cookiejar.CookieJar()),
+            urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=credentials / "ca.pem")),
+        )
         self.post_json("auth/", {"username": "admin", "password": "password"})
         self.add_oidc_plugin()
 
     def post_json(self, path, body):
         headers = {"Content-Type": "application/json"}
-        self.opener.open(urllib.request.Request(f"{self.url}/api/{path}", json.dumps(body).encode(), headers)).close()
+        self.opener.open(
+            urllib.request.Request(f"{self.url}/api/{path}", json.dumps(body).encode(), headers)
+        ).close()
 
     def add_oidc_plugin(self):
         key_file = self.host.directory / "signing-key.pem"
         run_command("openssl", "genrsa", "-out", key_file, 2048)
-        self.post_json("mod/plugin/", {"module": "oidc", "name": "oidc", "display_name": "oidc", "parameters": {
-            "iss": self.issuer, "jwt-type": "rsa", "jwt-key-size": "256", "key": key_file.read_text(),
-            "cert": run_command("openssl", "rsa", "-in", key_file, "-pubout").stdout, "jwks-show": True,
-            "access-token-duration": 600, "refresh-token-duration": 600, "code-duration": 600,
-            "auth-type-code-enabled": True, "auth-type-id-token-enabled": True, "auth-type-token-enabled": False,
-            "auth-type-none-enabled": False, "auth-type-password-enabled": False, "auth-type-client-enabled": False,
-            "auth-type-refresh-enabled": False, "pkce-allowed": True, "pkce-required": True,
-            "allowed-scope": ["openid"], "subject-type": "public", "email-claim": "mandatory",
-            "claims": [{"name": "groups", "user-property": "groups", "type": "string", "mandatory": True}]}})
+        self.post_json(
+            "mod/plugin/",
+            {
+                "module": "oidc",
+                "name": "oidc",
+                "display_name": "oidc",
+                "parameters": {
+                    "iss": self.issuer,
+                    "jwt-type": "rsa",
+                    "jwt-key-size": "256",
+                    "key": key_file.read_text(),
+                    "cert": run_command("openssl", "rsa", "-in", key_file, "-pubout").stdout,
+                    "jwks-show": True,
+                    "access-token-duration": 600,
+                    "refresh-token-duration": 600,
+                    "code-duration": 600,
+                    "auth-type-code-enabled": True,
+                    "auth-type-id-token-enabled": True,
+                    "auth-type-token-enabled": False,
+                    "auth-type-none-enabled": False,
+                    "auth-type-password-enabled": False,
+                    "auth-type-client-enabled": False,
+                    "auth-type-refresh-enabled": False,
+                    "pkce-allowed": True,
+                    "pkce-required": True,
+                    "allowed-scope": ["openid"],
+                    "subject-type": "public",
+                    "email-claim": "mandatory",
+                    "claims": [
+                        {"name": "groups", "user-property": "groups", "type": "string", "mandatory": True}
+                    ],
+                },
+            },
+        )
 
     def add_client(self, redirect_uris):
-        self.post_json("client/", {
-            "client_id": CLIENT_ID, "name": CLIENT_ID, "confidential": True, "client_secret": CLIENT_SECRET,
-            "password": CLIENT_SECRET, "token_endpoint_auth_method": ["client_secret_basic"], "enabled": True,
-            "authorization_type": ["code"], "redirect_uri": redirect_uris, "scope": []})
+        self.post_json(
+            "client/",
+            {
+                "client_id": CLIENT_ID,
+                "name": CLIENT_ID,
+                "confidential": True,
+                "client_secret": CLIENT_SECRET,
+                "password": CLIENT_SECRET,
+                "token_endpoint_auth_method": ["client_secret_basic"],
+                "enabled": True,
+                "authorization_type": ["code"],
+                "redirect_uri": redirect_uris,
+                "scope": [],
+            },
+        )
 
     def add_user(self, name, groups):
-        self.post_json("user/", {"username": name, "name": name, "email": f"{name}@example.com", "enabled": True,
-                                 "password": PASSWORD, "scope": ["openid", "g_profile"], "groups": groups})
+        self.post_json(
+            "user/",
+            {
+                "username": name,
+                "name": name,
+                "email": f"{name}@example.com",
+                "enabled": True,
+                "password": PASSWORD,
+                "scope": ["openid", "g_profile"],
+                "groups": groups,
+            },
+        )

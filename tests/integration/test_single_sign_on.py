@@ -16,8 +16,12 @@ from tools.harness.cluster import add_service_nodes, start_cluster
 from tools.harness.processes import CALLCAP, run_command, wait_until
 
 pytestmark = pytest.mark.live
-USERS = {"alice": ["staff", "voice", "cn=admins,dc=example"], "bob": ["staff", "voice"], "carol": ["staff"],
-         "dave": ["voice"]}
+USERS = {
+    "alice": ["staff", "voice", "cn=admins,dc=example"],
+    "bob": ["staff", "voice"],
+    "carol": ["staff"],
+    "dave": ["voice"],
+}
 SHORT_SESSION_SECONDS = 5
 
 
@@ -27,15 +31,27 @@ def cluster(tmp_path_factory):
     with start_cluster(add_service_nodes({"nodes": []})) as cluster, contextlib.ExitStack() as stack:
         description = cluster.description
         cluster.provider = provider = IdentityProvider(
-            stack, description["hub_namespace"], description["etcd"]["management_address"],
-            Path(description["ca_file"]).parent, tmp_path_factory.mktemp("sso") / "provider")
+            stack,
+            description["hub_namespace"],
+            description["etcd"]["management_address"],
+            Path(description["ca_file"]).parent,
+            tmp_path_factory.mktemp("sso") / "provider",
+        )
         provider.add_client([f"{url}/" for url in description["urls"]])
         for name, groups in USERS.items():
             provider.add_user(name, groups)
-        options = {"oidc-issuer": provider.issuer, "oidc-client-id": CLIENT_ID, "oidc-client-secret": CLIENT_SECRET,
-                   "oidc-ca-file": description["ca_file"], "oidc-group": ["voice=media", "cn=admins,dc=example=admin"]}
-        for name, changes in [("index1", {}), ("index2", {"oidc-session-duration": f"{SHORT_SESSION_SECONDS}s"}),
-                              ("index3", {"oidc-issuer": provider.issuer + "/"})]:
+        options = {
+            "oidc-issuer": provider.issuer,
+            "oidc-client-id": CLIENT_ID,
+            "oidc-client-secret": CLIENT_SECRET,
+            "oidc-ca-file": description["ca_file"],
+            "oidc-group": ["voice=media", "cn=admins,dc=example=admin"],
+        }
+        for name, changes in [
+            ("index1", {}),
+            ("index2", {"oidc-session-duration": f"{SHORT_SESSION_SECONDS}s"}),
+            ("index3", {"oidc-issuer": provider.issuer + "/"}),
+        ]:
             lines = [f"{key} = {json.dumps(value)}\n" for key, value in (options | changes).items()]
             (cluster.directory / "node.toml").write_text("".join(lines))
             cluster.kill_node(name, signal.SIGTERM)
@@ -66,9 +82,11 @@ def list_audit_entries(cluster):
 
 def test_highest_group_gives_the_scope_and_the_audit_log_names_the_person(cluster, browser):
     sign_in(browser, f"{cluster.nodes['index1'].url}/#/policy", "alice")
-    browser.wait_for_element("h2", "Recording rules")
+    browser.wait_for_element("button", "Add rule")
     assert "code=" not in browser.current_url
-    assert {("oidc:alice@example.com", "login"), ("oidc:alice@example.com", "list_rules")} <= set(list_audit_entries(cluster))
+    assert {("oidc:alice@example.com", "login"), ("oidc:alice@example.com", "list_rules")} <= set(
+        list_audit_entries(cluster)
+    )
     cluster.run_client("token", "revoke", "oidc:alice@example.com")
     assert cluster.get_resource("index3", "/v1/identity", get_page_token(browser)).status == 401
 
@@ -76,7 +94,10 @@ def test_highest_group_gives_the_scope_and_the_audit_log_names_the_person(cluste
 def test_user_without_a_group_is_refused(cluster, browser):
     sign_in(browser, cluster.nodes["index1"].url, "carol")
     browser.wait_for_element("[role=alert]", "in no group")
-    assert get_page_token(browser) is None and ("oidc:carol@example.com", "login_refused") in list_audit_entries(cluster)
+    assert get_page_token(browser) is None and (
+        "oidc:carol@example.com",
+        "login_refused",
+    ) in list_audit_entries(cluster)
 
 
 def test_wrong_state_code_or_issuer_is_refused(cluster, browser):
@@ -93,13 +114,18 @@ def test_wrong_state_code_or_issuer_is_refused(cluster, browser):
 
 
 def test_sessions_and_tokens_expire(cluster, browser):
-    token = cluster.run_client("token", "create", "brief", "--scope", "media", "--validity", "3s").stdout.strip()
+    token = cluster.run_client(
+        "token", "create", "brief", "--scope", "media", "--validity", "3s"
+    ).stdout.strip()
     assert cluster.get_resource("index1", "/v1/identity", token).status == 200
     sign_in(browser, cluster.nodes["index2"].url, "dave")
     browser.wait_for_element("h1", "Search calls")
     session = get_page_token(browser)
     time.sleep(SHORT_SESSION_SECONDS)
-    assert [cluster.get_resource("index1", "/v1/identity", secret).status for secret in (token, session)] == [401, 401]
+    assert [cluster.get_resource("index1", "/v1/identity", secret).status for secret in (token, session)] == [
+        401,
+        401,
+    ]
     browser.refresh()
     browser.wait_for_element("h1", "Sign in")
 
@@ -107,11 +133,13 @@ def test_sessions_and_tokens_expire(cluster, browser):
 def test_command_line_signs_in_and_outlasts_the_provider_and_a_node(cluster, browser, tmp_path):
     environment = {**cluster.client_environment, "CALLCAP_TOKEN": "", "XDG_CONFIG_HOME": str(tmp_path)}
     assert "callcap login" in run_command(CALLCAP, "search", environment=environment, exit_codes=[2]).stderr
-    with subprocess.Popen([CALLCAP, "login"], env=os.environ | environment, stdout=subprocess.PIPE, text=True) as login:
+    with subprocess.Popen(
+        [CALLCAP, "login"], env=os.environ | environment, stdout=subprocess.PIPE, text=True
+    ) as login:
         try:
             code = login.stdout.readline().split()[-1].rstrip(":")
             address = login.stdout.readline().strip()
-            sign_in(browser, cluster.nodes["index1"].url + address[address.index("/#"):], "bob")
+            sign_in(browser, cluster.nodes["index1"].url + address[address.index("/#") :], "bob")
             browser.wait_for_element("strong", code)
             browser.wait_for_element("button", "Approve").click()
             assert "Signed in as oidc:bob@example.com with scope media" in login.communicate(timeout=30)[0]
@@ -122,7 +150,9 @@ def test_command_line_signs_in_and_outlasts_the_provider_and_a_node(cluster, bro
     cluster.provider.process.kill()
     cluster.kill_node("index2")
     run_command(CALLCAP, "search", environment=environment)
-    assert "needs scope admin" in run_command(CALLCAP, "audit", environment=environment, exit_codes=[1]).stderr
+    assert (
+        "needs scope admin" in run_command(CALLCAP, "audit", environment=environment, exit_codes=[1]).stderr
+    )
     assert ("oidc:bob@example.com", "search") in list_audit_entries(cluster)
     # Another server does not get the token.
     run_command(CALLCAP, "search", "--url", cluster.etcd.url, environment=environment, exit_codes=[2])

@@ -1,4 +1,4 @@
-"""Holds and erasure by number, and the rule for calls with a finding, on a cluster whose calls expire in 100 s."""
+"""Holds and erasure by number, and the rule for calls with a finding, on a cluster with a short retention."""
 
 import json
 import time
@@ -15,9 +15,18 @@ from tools.harness.processes import wait_until
 pytestmark = pytest.mark.live
 
 HELD, ERASED, OTHER_COUNTRY, PAGE = "+12025550102", "+12025550103", "+42025550103", "+12025550104"
-CALLERS = {"held": HELD, "held_and_kept": HELD, "erased": ERASED, "erased_national": "202-555-0103", "spared": ERASED,
-           "other_country": OTHER_COUNTRY, "page": PAGE, "expiring": "+12025550101", "one_way": "+12025550101"}
-RETENTION_SECONDS = 100
+CALLERS = {
+    "held": HELD,
+    "held_and_kept": HELD,
+    "erased": ERASED,
+    "erased_national": "202-555-0103",
+    "spared": ERASED,
+    "other_country": OTHER_COUNTRY,
+    "page": PAGE,
+    "expiring": "+12025550101",
+    "one_way": "+12025550101",
+}
+RETENTION_SECONDS = 110
 
 
 def make_call(call_id, number, index):
@@ -31,12 +40,19 @@ def make_call(call_id, number, index):
 
 def send_calls(cluster, callers, first_index=0):
     calls = [make_call(*item, first_index + index) for index, item in enumerate(callers.items())]
-    send_frames(cluster, sorted((frame for call in calls for frame in call.list_frames()), key=lambda frame: frame.time))
+    send_frames(
+        cluster,
+        sorted((frame for call in calls for frame in call.list_frames()), key=lambda frame: frame.time),
+    )
 
 
 @pytest.fixture(scope="module")
 def cluster():
-    gateway = {"name": "gw1", "roles": ["sniffer"], "interfaces": [{"name": "core", "addresses": ["198.18.0.2"]}]}
+    gateway = {
+        "name": "gw1",
+        "roles": ["sniffer"],
+        "interfaces": [{"name": "core", "addresses": ["198.18.0.2"]}],
+    }
     options = [f"--retention={RETENTION_SECONDS}s", "--payload-retention=70s"]
     with start_cluster(add_service_nodes({"nodes": [gateway]}, store_count=1), options) as cluster:
         cluster.run_client("rule", "add", "--finding", "any", "--payload-retention", f"{RETENTION_SECONDS}s")
@@ -80,7 +96,10 @@ def test_ambiguous_number_and_missing_confirmation_erase_nothing(cluster):
         assert ERASED in message and OTHER_COUNTRY in message
     result = cluster.run_client("delete", "--number", ERASED, exit_codes=[2])
     erased, spared = result.stdout.split("which are spared")
-    assert get_manifest(cluster, "erased_national")["id"] in erased and get_manifest(cluster, "spared")["id"] in spared
+    assert (
+        get_manifest(cluster, "erased_national")["id"] in erased
+        and get_manifest(cluster, "spared")["id"] in spared
+    )
     assert "--yes" in result.stderr and get_manifest(cluster, "erased")["state"] == "sealed"
 
 
@@ -90,7 +109,10 @@ def test_erasure_spares_kept_calls_and_erases_the_number_from_the_audit_log(clus
     output = cluster.run_client("delete", "--number", ERASED, "--yes").stdout
     assert "2 calls are erased; 1 kept calls are spared" in output
     states = {call_id: get_manifest(cluster, call_id)["state"] for call_id in CALLERS}
-    assert [call_id for call_id, state in states.items() if state != "sealed"] == ["erased", "erased_national"]
+    assert [call_id for call_id, state in states.items() if state != "sealed"] == [
+        "erased",
+        "erased_national",
+    ]
     entries = json.loads(cluster.run_client("audit", "--json", "--limit", 1000).stdout)["entries"]
     subjects = [entry["subject"] for entry in entries]
     assert not any("0103" in subject for subject in subjects if "number=" in subject or "from=" in subject)
@@ -128,17 +150,26 @@ def test_erasure_outlasts_its_node_and_reaches_the_calls_of_an_isolated_sniffer(
         output = cluster.run_client("delete", "--number", ERASED, "--yes").stdout
         assert "calls that gw1 have not published yet" in output
         cluster.kill_node("index1")
-    wait_until(lambda: "unpublished" in cluster.run_client("search", "--number", ERASED, "--json").stdout,
-               "the sniffer has published the call")
+    wait_until(
+        lambda: "unpublished" in cluster.run_client("search", "--number", ERASED, "--json").stdout,
+        "the sniffer has published the call",
+    )
 
 
 def test_released_calls_expire(cluster):
-    wait_until(lambda: get_manifest(cluster, "expiring")["state"] == "not_found", "the retention has passed", 60)
+    wait_until(
+        lambda: get_manifest(cluster, "expiring")["state"] == "not_found", "the retention has passed", 60
+    )
     assert has_audio(cluster, "held")
-    assert "1 calls are released; 1 stay kept" in cluster.run_client("keep", "--number", HELD, "--release").stdout
+    assert (
+        "1 calls are released; 1 stay kept"
+        in cluster.run_client("keep", "--number", HELD, "--release").stdout
+    )
     cluster.run_client("keep", "spared", "--release")
     cluster.run_client("keep", "spared")
-    wait_until(lambda: get_manifest(cluster, "held")["state"] == "not_found", "the released call has expired", 60)
+    wait_until(
+        lambda: get_manifest(cluster, "held")["state"] == "not_found", "the released call has expired", 60
+    )
     assert has_audio(cluster, "held_and_kept") and has_audio(cluster, "spared")
     wait_until(lambda: not list_holds(cluster)["erasures"], "another node has finished the erasure", 60)
     assert get_manifest(cluster, "unpublished")["state"] == "not_found" and not list_holds(cluster)["holds"]
