@@ -45,7 +45,8 @@ std::string render_summary(const Json& manifest) {
       manifest.at("state") == "sealed" && !manifest.value("is_end_confirmed", true)
           ? "  The end is not confirmed: if the call continues, it is sealed again with its later packets\n"
           : "",
-      manifest.value("is_kept", false) ? "  Kept until it is deleted with --include-kept\n" : "");
+      manifest.value("is_kept", false) ? "  Kept until it is released, or deleted with --include-kept\n"
+                                       : "");
 }
 
 std::string render_findings(const Json& manifest, const ReportOptions& options) {

@@ -25,7 +25,8 @@ external_url="{url}"
 login_url="login.html"
 api_prefix="api"
 static_files_path="webapp/"
-static_files_mime_types=({{extension=".html" mime_type="text/html"}}, {{extension=".css" mime_type="text/css"}},
+static_files_mime_types=({{extension=".html" mime_type="text/html"}},
+  {{extension=".css" mime_type="text/css"}},
   {{extension=".js" mime_type="application/javascript"}}, {{extension=".json" mime_type="application/json"}})
 log_mode="console"
 log_level="INFO"

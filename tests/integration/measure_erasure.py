@@ -1,4 +1,4 @@
-"""Measures `callcap delete --number` on a local cluster. Run it as root, with the repository in PYTHONPATH."""
+"""Measures `callcap delete --number` on a local cluster. Needs root, and the repository in PYTHONPATH."""
 
 import argparse
 import json

@@ -13,7 +13,7 @@ import pytest
 from identity_provider import CLIENT_ID, CLIENT_SECRET, PASSWORD, IdentityProvider
 
 from tools.harness.cluster import add_service_nodes, start_cluster
-from tools.harness.processes import CALLCAP, run_command, wait_until
+from tools.harness.processes import CALLCAP, run_command
 
 pytestmark = pytest.mark.live
 USERS = {
@@ -138,8 +138,8 @@ def test_command_line_signs_in_and_outlasts_the_provider_and_a_node(cluster, bro
     ) as login:
         try:
             code = login.stdout.readline().split()[-1].rstrip(":")
-            address = login.stdout.readline().strip()
-            sign_in(browser, cluster.nodes["index1"].url + address[address.index("/#") :], "bob")
+            fragment = login.stdout.readline().strip().partition("#")[2]
+            sign_in(browser, f"{cluster.nodes['index1'].url}/#{fragment}", "bob")
             browser.wait_for_element("strong", code)
             browser.wait_for_element("button", "Approve").click()
             assert "Signed in as oidc:bob@example.com with scope media" in login.communicate(timeout=30)[0]
