@@ -106,7 +106,7 @@ std::string describe_progress(const Action& action, const pb::SubscriberProgress
   if (progress.unsealed_count() > 0)
     text += fmt::format("; {} will be {} once they are sealed", progress.unsealed_count(), verb);
   if (!progress.lagging_nodes().empty())
-    text += fmt::format("; calls that {} have not published yet will be erased too",
+    text += fmt::format("; unpublished calls of {} will be erased too",
                         fmt::join(progress.lagging_nodes(), ", "));
   if (action.kind() == Action::HOLD) text += "; the number's future calls will be kept";
   if (!progress.error().empty()) text += "; retrying after an error: " + progress.error();

@@ -33,13 +33,14 @@ StatusOr<int> follow_action(const ApiClient& client, StatusOr<ApiResponse> respo
   const auto store_action = [&](const Json& body) { action = body; };
   if (StatusOr<int> result = handle_response(response, store_action, kUsageExitCode); result.value_or(1) != 0)
     return result;
-  const Clock::time_point start = Clock::now();
+  Clock::time_point running_time = Clock::now();
   const auto is_running = [&] {
+    if (action.at("state") == "running") running_time = Clock::now();
     const bool awaits_nodes = action.at("state") == "waiting" && action.at("unsealed_count") == 0;
-    return action.at("state") == "running" || (awaits_nodes && Clock::now() < start + kMaxLaggingTime);
+    return action.at("state") == "running" || (awaits_nodes && Clock::now() < running_time + kMaxLaggingTime);
   };
   std::string message;
-  for (Clock::time_point answer_time = start; is_running();) {
+  for (Clock::time_point answer_time = Clock::now(); is_running();) {
     if (std::exchange(message, get_text(action, "message")) != message) fmt::print(stderr, "{}\n", message);
     std::this_thread::sleep_for(kPollInterval);
     response = client.send_request("GET", make_request_target({"v1", "subscriber-actions", action.at("id")}));

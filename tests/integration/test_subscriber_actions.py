@@ -148,7 +148,7 @@ def test_erasure_outlasts_its_node_and_reaches_the_calls_of_an_isolated_sniffer(
     with partition_node(cluster, "gw1"):
         send_calls(cluster, {"unpublished": ERASED}, 100)
         output = cluster.run_client("delete", "--number", ERASED, "--yes").stdout
-        assert "calls that gw1 have not published yet" in output
+        assert "unpublished calls of gw1" in output
         cluster.kill_node("index1")
     wait_until(
         lambda: "unpublished" in cluster.run_client("search", "--number", ERASED, "--json").stdout,
