@@ -103,6 +103,9 @@ std::string describe_progress(const Action& action, const pb::SubscriberProgress
                         is_erasure ? "kept calls are spared, and need --include-kept"
                                    : "stay kept, by their id or by another hold");
   }
+  if (!progress.merged_call_ids().empty())
+    text += fmt::format("; spared, as each may include another call and needs --include-other-call: {}",
+                        fmt::join(progress.merged_call_ids(), " "));
   if (progress.unsealed_count() > 0)
     text += fmt::format("; {} will be {} once they are sealed", progress.unsealed_count(), verb);
   if (!progress.lagging_nodes().empty())
@@ -127,7 +130,7 @@ Task<StatusOr<Json>> describe_action(Catalog& catalog, Action action) {
       {"created_at", format_time(action.created_at())},
       {"state", state},
       {"done_count", progress.done_count()},
-      {"spared_count", progress.spared_count()},
+      {"spared_count", progress.spared_count() + progress.merged_call_ids_size()},
       {"unsealed_count", progress.unsealed_count()},
       {"lagging_nodes", std::vector(progress.lagging_nodes().begin(), progress.lagging_nodes().end())},
       {"message", describe_progress(action, progress)}};
@@ -251,9 +254,11 @@ ApiResult plan_erasure(const ApiRequest& request) {
 
 ApiResult start_erasure(const ApiRequest& request) {
   ASSIGN_OR_RETURN(const bool includes_kept, request.http.get_flag("include_kept"));
+  ASSIGN_OR_RETURN(const bool includes_other_call, request.http.get_flag("include_other_call"));
   return handle_subscriber(request, /*needs_calls=*/false, [&](const SubscriberCalls& subscriber) {
     Action action = make_action(request, Action::ERASURE, subscriber.number);
     action.set_includes_kept(includes_kept);
+    action.set_includes_other_call(includes_other_call);
     return start_action(request, action, "delete_number",
                         fmt::format("erasure={} include_kept={}", action.id(), includes_kept));
   });

@@ -103,6 +103,7 @@ Task<Status> SubscriberWorker::handle_calls() {
   progress_->set_spared_count(pass.spared_count());
   progress_->set_unsealed_count(pass.unsealed_count());
   progress_->mutable_lagging_nodes()->Assign(lagging_nodes.begin(), lagging_nodes.end());
+  *progress_->mutable_merged_call_ids() = pass.merged_call_ids();
   progress_->set_has_full_pass(true);
   co_return absl::OkStatus();
 }
@@ -120,6 +121,7 @@ Task<Status> SubscriberWorker::handle_page(const std::vector<CallSummary>& calls
     const Outcome outcome = outcomes[index].value_or(Outcome::kIrrelevant);
     pass.set_spared_count(pass.spared_count() + (outcome == Outcome::kSpared));
     pass.set_unsealed_count(pass.unsealed_count() + (outcome == Outcome::kUnsealed));
+    if (outcome == Outcome::kMerged) pass.add_merged_call_ids(calls[index].id);
     if (outcome != Outcome::kDone) continue;
     progress_->set_done_count(progress_->done_count() + 1);
     if (action_.kind() == Action::HOLD) held_ids_.insert(calls[index].id);
@@ -169,6 +171,7 @@ Task<StatusOr<SubscriberWorker::Outcome>> SubscriberWorker::release_call(pb::Man
 Task<StatusOr<SubscriberWorker::Outcome>> SubscriberWorker::erase_call(pb::Manifest call) {
   const bool includes_kept = action_.includes_kept();
   if (!includes_kept && (call.is_kept() || find_hold(holds_, call))) co_return Outcome::kSpared;
+  if (call.may_include_other_call() && !action_.includes_other_call()) co_return Outcome::kMerged;
   const Status status = co_await (includes_kept ? index_.delete_call(std::move(call))
                                                 : delete_unkept_call(context_, index_, std::move(call)));
   if (!includes_kept && absl::IsFailedPrecondition(status)) co_return Outcome::kSpared;

@@ -17,7 +17,7 @@ class SubscriberWorker {
   Task<> run_pass();
 
  private:
-  enum class Outcome : uint8_t { kDone, kSpared, kUnsealed, kIrrelevant };
+  enum class Outcome : uint8_t { kDone, kSpared, kMerged, kUnsealed, kIrrelevant };
 
   Task<Status> handle_calls();
   Task<Status> handle_page(const std::vector<CallSummary>& calls, pb::SubscriberProgress& pass);

@@ -22,6 +22,7 @@ struct RetentionOptions {
   bool releases = false;
   bool lists = false;
   bool includes_kept = false;
+  bool includes_other_call = false;
   bool is_confirmed = false;
   bool prints_json = false;
 };
@@ -105,7 +106,9 @@ StatusOr<int> erase_number(const ApiClient& client, const RetentionOptions& opti
   std::string number = options.number;
   const auto make_target = [&] {
     return make_request_target({"v1", "erasures"},
-                               {{"number", number}, {"include_kept", fmt::to_string(options.includes_kept)}});
+                               {{"number", number},
+                                {"include_kept", fmt::to_string(options.includes_kept)},
+                                {"include_other_call", fmt::to_string(options.includes_other_call)}});
   };
   const auto print_plan = [&](const Json& plan) {
     number = plan.at("number");
@@ -161,11 +164,15 @@ void add_retention_commands(CommandLine& command_line) {
   add_subject_options(erase, *options, "List the calls of this number, and erase them if --yes is given");
   erase.add_flag("--yes", options->is_confirmed, "Confirm the erasure of a number's calls");
   erase.add_flag("--include-kept", options->includes_kept, "Erase kept calls too");
+  erase.add_flag("--include-other-call", options->includes_other_call,
+                 "Erase a call even if it may include another with the same identifiers");
   set_client_action(command_line, erase, [options](const ApiClient& client) {
     if (options->call_id.empty()) return erase_number(client, *options);
     return send_modification(
         client, "DELETE",
-        make_call_target(options->call_id, "", {{"include_kept", fmt::to_string(options->includes_kept)}}));
+        make_call_target(options->call_id, "",
+                         {{"include_kept", fmt::to_string(options->includes_kept)},
+                          {"include_other_call", fmt::to_string(options->includes_other_call)}}));
   });
 }
 

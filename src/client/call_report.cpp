@@ -1,9 +1,11 @@
 #include "client/call_report.h"
 
 #include <absl/strings/str_split.h>
+#include <absl/time/clock.h>
 #include <fmt/color.h>
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "client/ladder_text.h"
 #include "client/quality_text.h"
@@ -36,7 +38,7 @@ std::string render_summary(const Json& manifest) {
       std::max<Duration>(0, get_timestamp(manifest, "end") - get_timestamp(manifest, "start"));
   const bool is_in_progress = manifest.at("state") != "sealed" && get_timestamp(manifest, "end") == 0;
   return fmt::format(
-      "  {} -> {}, status {}, {}\n  Start {}, {}{} packets\n{}{}", get_text(manifest, "from"),
+      "  {} -> {}, status {}, {}\n  Start {}, {}{} packets\n{}{}{}", get_text(manifest, "from"),
       get_text(manifest, "to"),
       manifest.at("final_status") == 0 ? "unknown" : get_text(manifest, "final_status"),
       is_in_progress ? "in progress" : "ended by " + get_text(manifest, "end_reason"),
@@ -44,6 +46,9 @@ std::string render_summary(const Json& manifest) {
       get_text(manifest, "packet_count"),
       manifest.at("state") == "sealed" && !manifest.value("is_end_confirmed", true)
           ? "  The end is not confirmed: if the call continues, it is sealed again with its later packets\n"
+          : "",
+      manifest.value("may_include_other_call", false)
+          ? "  It may include another call with the same Call-ID and From tag\n"
           : "",
       manifest.value("is_kept", false) ? "  Kept until it is released, or deleted with --include-kept\n"
                                        : "");
@@ -78,6 +83,19 @@ std::string render_gaps(const Json& gaps) {
   return text;
 }
 
+std::string render_other_outages(const Json& manifest) {
+  std::set<std::string> nodes;
+  for (const Json& outage : manifest.value("other_outages", Json::array()))
+    nodes.insert(get_text(outage, "node"));
+  std::string text;
+  if (!nodes.empty())
+    text = fmt::format("  {}: unlikely to have had a part of the call\n", fmt::join(nodes, ", "));
+  if (manifest.value("outages_final_at", Json()).is_string() &&
+      get_timestamp(manifest, "outages_final_at") > absl::ToUnixMicros(absl::Now()))
+    text += "  A node that failed in the last 15 s is not yet listed\n";
+  return text;
+}
+
 std::string render_legs(const Json& manifest) {
   TextTable table({"CALL-ID", "STATUS", "NODES", "LINKED BY"});
   for (const Json& leg : manifest.at("legs")) {
@@ -85,6 +103,12 @@ std::string render_legs(const Json& manifest) {
                    get_text(leg, "parent_call_id").empty() ? "originator" : get_text(leg, "evidence")});
   }
   std::string text = table.render_text("  ");
+  for (const Json& leg : manifest.at("legs")) {
+    if (leg.value("possible_b2bua_nodes", Json::array()).empty()) continue;
+    text += fmt::format("  If {} is a B2BUA, another leg may be a separate call\n",
+                        get_text(leg, "possible_b2bua_nodes"));
+    break;
+  }
   for (const Json& call : manifest.at("related_calls")) {
     text += fmt::format("  Related call: {} ({})\n", get_text(call, "call_id"), get_text(call, "evidence"));
   }
@@ -165,6 +189,8 @@ std::string render_call_report(const Json& manifest, const ReportOptions& option
   add_section("Gaps", render_gaps(manifest.at("gaps")));
   if (const Json gaps = manifest.value("possible_gaps", Json::array()); !gaps.empty())
     add_section("Possible gaps", render_gaps(gaps));
+  if (const std::string text = render_other_outages(manifest); !text.empty())
+    add_section("Other outages", text);
   if (is_sealed) {
     add_section("Findings", render_findings(manifest, options));
   } else {

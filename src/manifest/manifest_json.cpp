@@ -84,6 +84,7 @@ Json make_leg_json(const pb::ManifestLeg& leg) {
   json["parent_call_id"] = leg.parent_call_id().empty() ? Json() : Json(leg.parent_call_id());
   json["evidence"] = leg.evidence();
   json["nodes"] = make_array_json(leg.nodes(), std::identity());
+  json["possible_b2bua_nodes"] = make_array_json(leg.possible_b2bua_nodes(), std::identity());
   json["attempts"] = make_array_json(state.attempts(), make_attempt_json);
   json["holds"] = make_array_json(state.holds(), make_hold_json);
   return json;
@@ -199,11 +200,14 @@ Json make_manifest_json(const pb::Manifest& manifest) {
   json["end_reason"] = manifest.end_reason();
   json["is_end_confirmed"] = manifest.is_end_confirmed();
   json["sealed_at"] = make_time_json(manifest.sealed_at());
+  json["may_include_other_call"] = manifest.may_include_other_call();
   json["is_kept"] = manifest.is_kept();
   if (manifest.keep_state().is_held()) json["is_held"] = true;
   json["packet_count"] = manifest.packet_count();
   json["gaps"] = make_array_json(manifest.gaps(), make_gap_json);
   json["possible_gaps"] = make_array_json(manifest.possible_gaps(), make_gap_json);
+  json["other_outages"] = make_array_json(manifest.other_outages(), make_gap_json);
+  json["outages_final_at"] = make_time_json(manifest.outages_final_at());
   json["findings"] = make_array_json(manifest.findings(), make_finding_json);
   json["legs"] = make_array_json(manifest.legs(), make_leg_json);
   json["media_path"] = make_media_path_json(manifest);

@@ -131,7 +131,7 @@ def test_reinvite_without_its_to_tag_stays_in_its_call(tmp_path):
     capture.assert_dumps(tmp_path)
 
 
-def test_call_that_returns_late_from_another_address_may_be_another_call(tmp_path):
+def make_late_returning_call():
     capture = LabelledCapture()
     first = make_dialog(capture, "first", SERVER, CALLEE)
     second = make_dialog(capture, "second", OTHER_CALLER)
@@ -140,6 +140,17 @@ def test_call_that_returns_late_from_another_address_may_be_another_call(tmp_pat
     capture.send_audio("first", 68, 70, *path)
     for dialog in first, second:
         dialog.send_bye(70.01)
+    return capture
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_call_that_returns_late_from_another_address_has_one_dump(tmp_path):
+    make_late_returning_call().write_case(tmp_path, allow_gaps=True)
+    assert len(split_manifests(tmp_path / "input", tmp_path / "manifests")) == 1
+
+
+def test_call_that_returns_late_from_another_address_may_be_another_call(tmp_path):
+    capture = make_late_returning_call()
     capture.assert_dumps(tmp_path, allow_gaps=True)
     assert_doubt_is_stated(tmp_path)
     manifests = split_manifests(tmp_path / "input", tmp_path / "manifests")
@@ -199,6 +210,17 @@ def test_calls_with_both_tags_are_related_while_a_late_request_can_arrive(tmp_pa
     capture.assert_dumps(tmp_path)
     for manifest in split_manifests(tmp_path / "input", tmp_path / "manifests"):
         assert [call["evidence"] for call in manifest["related_calls"]] == ["same_identifiers"] * (pause == 1)
+
+
+def test_call_without_a_bye_is_related_to_the_next_with_both_tags(tmp_path):
+    capture = LabelledCapture()
+    first, second = (make_dialog(capture, call, to_tag="callee") for call in ("first", "second"))
+    establish_dialog(first, 0, 5)
+    establish_dialog(second, 100, 105)
+    second.send_bye(105.01)
+    capture.assert_dumps(tmp_path, allow_gaps=True)
+    manifests = split_manifests(tmp_path / "input", tmp_path / "manifests")
+    assert [len(manifest["related_calls"]) for manifest in manifests] == [1, 1]
 
 
 @pytest.mark.parametrize("has_first_child", [False, True])
