@@ -28,3 +28,8 @@ cut off could not have published anyway.
   A confirmation from every SIP node would also cover a rule that only a later hop matches. It needs about six more items per call, and would cost the audio of every call through a gateway whose sniffer is down.
 - **The record of a fragment lists all its packets.** The API removes the excluded ones, as it does for expired payloads. Sealing, findings and the choice among a track's copies therefore do not change.
 - **DTMF state is not in a checkpoint,** apart from the start of a command. A restart thus counts as a pause.
+
+## Cost
+
+`bench.system.recording_rules --calls 500 --seconds 100` runs two clusters side by side, one with 10,000 rules that select no call. On a heavily loaded machine, the rules changed the CPU time of all nodes per observation
+by -0.1%, +1.1% and -0.9% in three runs. Rules that select calls were not measured.

@@ -12,3 +12,7 @@
 - **A release does not undo the copy.** Rows merge by union and the deletion log restores keep records, so nothing can be removed. A release is a further record with a higher version, and a queue deletes the call when its retention ends.
   The price is that a released call keeps its payloads for the whole retention.
 - **A rule for findings copies blocks to segments with a longer limit,** and not to permanent ones, so the copies expire without a deletion. It follows the export's feed. A search by start time would have had to read hours of calls again to find the long ones.
+
+## Cost
+
+`tests/integration/measure_erasure.py` erased 10,000 calls of 0.2 s in 47.5 s, in one run on a heavily loaded machine.
