@@ -104,12 +104,9 @@ StatusOr<int> list_holds(const ApiClient& client, bool prints_json) {
 
 StatusOr<int> erase_number(const ApiClient& client, const RetentionOptions& options) {
   std::string number = options.number;
-  const auto make_target = [&] {
-    return make_request_target({"v1", "erasures"},
-                               {{"number", number},
-                                {"include_kept", fmt::to_string(options.includes_kept)},
-                                {"include_other_call", fmt::to_string(options.includes_other_call)}});
-  };
+  const std::string includes_kept = fmt::to_string(options.includes_kept);
+  const std::string plan_target =
+      make_request_target({"v1", "erasures"}, {{"number", number}, {"include_kept", includes_kept}});
   const auto print_plan = [&](const Json& plan) {
     number = plan.at("number");
     if (options.prints_json && !options.is_confirmed) return print_json(plan);
@@ -121,11 +118,15 @@ StatusOr<int> erase_number(const ApiClient& client, const RetentionOptions& opti
     std::fflush(output);
   };
   if (StatusOr<int> result =
-          handle_response(client.send_request("GET", make_target()), print_plan, kUsageExitCode);
+          handle_response(client.send_request("GET", plan_target), print_plan, kUsageExitCode);
       result.value_or(1) != 0)
     return result;
+  const std::string target = make_request_target(
+      {"v1", "erasures"}, {{"number", number},
+                           {"include_kept", includes_kept},
+                           {"include_other_call", fmt::to_string(options.includes_other_call)}});
   if (options.is_confirmed)
-    return follow_action(client, client.send_request("POST", make_target()), options.prints_json);
+    return follow_action(client, client.send_request("POST", target), options.prints_json);
   return report_argument_error(
       absl::InvalidArgumentError("nothing was erased; add --yes to erase the calls of " + number));
 }

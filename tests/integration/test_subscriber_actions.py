@@ -15,6 +15,7 @@ from tools.harness.processes import wait_until
 pytestmark = pytest.mark.live
 
 HELD, ERASED, OTHER_COUNTRY, PAGE = "+12025550102", "+12025550103", "+42025550103", "+12025550104"
+FORKED = "+12025550105"
 CALLERS = {
     "held": HELD,
     "held_and_kept": HELD,
@@ -23,6 +24,7 @@ CALLERS = {
     "spared": ERASED,
     "other_country": OTHER_COUNTRY,
     "page": PAGE,
+    "forked": FORKED,
     "expiring": "+12025550101",
     "one_way": "+12025550101",
 }
@@ -34,6 +36,13 @@ def make_call(call_id, number, index):
     for party in [call.caller] if call_id == "one_way" else [call.caller, call.callee]:
         party.ssrc += 2 * index
         party.send_rtp(0, 3)
+    if call_id == "forked":
+        # A second INVITE with another branch, which can also be another call.
+        for seconds, packet in SyntheticCall(0, call_id=call_id, port=21000).packets:
+            packet = packet.replace(b"z9hG4bK", b"z9hG4bL").replace(b"tag=to-", b"tag=t2-")
+            call.packets.append((seconds + 0.05, packet))
+        call.packets.append((3.1, call.packets[3][1].replace(b"tag=to-", b"tag=t2-")))
+        call.packets.append((3.11, call.packets[4][1].replace(b"tag=to-", b"tag=t2-")))
     call.packets = [(t, packet.replace(b"+12025550101", number.encode())) for t, packet in call.packets]
     return call
 
@@ -118,6 +127,15 @@ def test_erasure_spares_kept_calls_and_erases_the_number_from_the_audit_log(clus
     assert not any("0103" in subject for subject in subjects if "number=" in subject or "from=" in subject)
     assert any("from=[erased]" in subject for subject in subjects) and f"number={HELD}" in subjects
     assert any(entry["action"] == "delete" and erased_id in entry["subject"] for entry in entries)
+
+
+def test_erasure_spares_a_call_that_may_include_another(cluster):
+    command = "delete", "--number", FORKED, "--yes"
+    message = cluster.run_client(*command).stdout.splitlines()[-1]
+    manifest = get_manifest(cluster, "forked")
+    assert manifest["state"] == "sealed" and f"--include-other-call: {manifest['id']}" in message
+    assert "1 calls are erased" in cluster.run_client(*command, "--include-other-call").stdout
+    assert get_manifest(cluster, "forked")["state"] == "not_found"
 
 
 def test_page_holds_releases_and_erases_a_number(cluster, browser):
