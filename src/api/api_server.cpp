@@ -59,7 +59,7 @@ constexpr Route kRoutes[] = {
     {"POST", "v1/holds", pb::Token::ADMIN, add_hold, "number"},
     {"DELETE", "v1/holds", pb::Token::ADMIN, release_hold, "number"},
     {"GET", "v1/erasures", pb::Token::ADMIN, plan_erasure, "number include_kept"},
-    {"POST", "v1/erasures", pb::Token::ADMIN, start_erasure, "number include_kept"},
+    {"POST", "v1/erasures", pb::Token::ADMIN, start_erasure, "number include_kept include_other_call"},
     {"GET", "v1/subscriber-actions/*", pb::Token::ADMIN, get_action},
     {"GET", "v1/rules", pb::Token::ADMIN, list_rules},
     {"POST", "v1/rules", pb::Token::ADMIN, add_rule,
