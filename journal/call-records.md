@@ -36,7 +36,7 @@ a miss needs a record on one isolated replica, and a restart of both others befo
 | Rollups follow the feed once a minute, and a query adds the rest; six threads scan | 49 µs | 2.0 s, with twice the calls |
 
 I had guessed 30 µs for the first version. Point reads and memtable inserts took it over the budget of 3%, and would have slowed the copy of a shard, whose records arrive in no order of time.
-The threads gained nothing measurable on the overloaded machine. Formatting was half of an export's CPU, so a page is formatted on several threads, beside the audit write.
+The threads gained nothing measurable on the overloaded machine. Formatting was half of an export's CPU, so a page is formatted on several threads, beside the audit write. With calls in all 64 shards, it then gave 29,500 calls/s.
 
 The start of a range costs the most: up to 59 minutes and 23 hours of rollups precede its first whole day. The end is extended to midnight if it is the present, which saves as many.
 

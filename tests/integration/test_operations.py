@@ -126,7 +126,7 @@ def test_monitoring_uses_existing_metrics(deployment, tmp_path):
     for name in "gateway", "index1":
         text = deployment.get_resource(name, "/metrics")
         # The statistics have samples only after calls, and test_statistics.py queries those.
-        metrics.update(re.findall(r"^# TYPE (callcap_(?:peer|node)_\w+)", text, re.MULTILINE))
+        metrics.update(re.findall(r"^# TYPE (callcap_(?:peer|node)_(?!info\b)\w+)", text, re.MULTILINE))
         metrics.update(re.findall(r"^callcap_\w+", text, re.MULTILINE))
         (tmp_path / name).write_text(text)
         run_command("sh", "-c", f"promtool check metrics < {tmp_path / name}")

@@ -113,7 +113,7 @@ def followed_file(tmp_path_factory):
 
 
 @pytest.fixture(scope="module")
-def cluster(calls, followed_file):
+def playback(calls, followed_file):
     with (
         start_cluster(add_dedicated_nodes(get_topology(SCENARIO)), ["--indexed-header", "X-CID"]) as cluster,
         followed_file.open("w") as output,
@@ -128,9 +128,14 @@ def cluster(calls, followed_file):
             cluster.kill_node("index3")
             wait_until(lambda: len(export_records(cluster)) == len(calls), "all calls are sealed")
             cluster.kill_node("proxy2")
-            yield cluster
+            yield playback
         finally:
             follower.kill()
+
+
+@pytest.fixture(scope="module")
+def cluster(playback):
+    return playback.cluster
 
 
 def export_records(cluster, *options):
@@ -164,7 +169,9 @@ def test_export_and_its_follower_have_each_call(cluster, calls, followed_file):
 
 @pytest.mark.parametrize("interval", ["2s", "1m", "1d"])
 @pytest.mark.parametrize("dimension", ["peer", "node"])
-def test_statistics_equal_the_ground_truth(cluster, true_attempts, dimension, interval):
+def test_statistics_equal_the_ground_truth(playback, cluster, true_attempts, dimension, interval):
+    # The generator can send a packet late, and the times of one attempt can be from two nodes.
+    tolerance = 0.1 + playback.wait_for_end()["max_lateness_ms"] / 1000
     rows_by_key = collections.defaultdict(list)
     for row in read_statistics(cluster, dimension, "--interval", interval, "--since", "10m")["rows"]:
         if row["attempt_count"]:
@@ -178,12 +185,11 @@ def test_statistics_equal_the_ground_truth(cluster, true_attempts, dimension, in
                 [len(attempts), len(durations), len(delays)]), key
         assert (sum((collections.Counter(row["statuses"]) for row in rows), collections.Counter()) ==
                 collections.Counter(attempt.status for attempt in attempts)), key
-        # The generator can send a packet late.
         for field, count_field, values in [("mean_duration_seconds", "answered_count", durations),
                                            ("mean_post_dial_delay_seconds", "alerted_count", delays)]:
             if values:
                 mean = sum((row[field] or 0) * row[count_field] for row in rows) / len(values)
-                assert mean == pytest.approx(statistics.mean(values), abs=0.2), (key, field)
+                assert mean == pytest.approx(statistics.mean(values), abs=tolerance), (key, field)
 
 
 def test_quality_figures_are_those_of_the_calls_that_a_search_finds(cluster):
