@@ -1,4 +1,4 @@
-"""Export, statistics, search and quality against the generator's packets, while an index node fails.
+"""Export, statistics, search and quality against the generator's packets, while nodes fail.
 
 The tests share one cluster, and run in order.
 """
@@ -113,7 +113,7 @@ def followed_file(tmp_path_factory):
 
 
 @pytest.fixture(scope="module")
-def cluster(calls, followed_file):
+def playback(calls, followed_file):
     with (
         start_cluster(add_dedicated_nodes(get_topology(SCENARIO)), ["--indexed-header", "X-CID"]) as cluster,
         followed_file.open("w") as output,
@@ -127,9 +127,15 @@ def cluster(calls, followed_file):
             wait_until(lambda: followed_file.stat().st_size > 0, "the first call is exported")
             cluster.kill_node("index3")
             wait_until(lambda: len(export_records(cluster)) == len(calls), "all calls are sealed")
-            yield cluster
+            cluster.kill_node("proxy2")
+            yield playback
         finally:
             follower.kill()
+
+
+@pytest.fixture(scope="module")
+def cluster(playback):
+    return playback.cluster
 
 
 def export_records(cluster, *options):
@@ -163,7 +169,9 @@ def test_export_and_its_follower_have_each_call(cluster, calls, followed_file):
 
 @pytest.mark.parametrize("interval", ["2s", "1m", "1d"])
 @pytest.mark.parametrize("dimension", ["peer", "node"])
-def test_statistics_equal_the_ground_truth(cluster, true_attempts, dimension, interval):
+def test_statistics_equal_the_ground_truth(playback, cluster, true_attempts, dimension, interval):
+    # The generator can send a packet late, and the times of one attempt can be from two nodes.
+    tolerance = 0.1 + playback.wait_for_end()["max_lateness_ms"] / 1000
     rows_by_key = collections.defaultdict(list)
     for row in read_statistics(cluster, dimension, "--interval", interval, "--since", "10m")["rows"]:
         if row["attempt_count"]:
@@ -177,12 +185,11 @@ def test_statistics_equal_the_ground_truth(cluster, true_attempts, dimension, in
                 [len(attempts), len(durations), len(delays)]), key
         assert (sum((collections.Counter(row["statuses"]) for row in rows), collections.Counter()) ==
                 collections.Counter(attempt.status for attempt in attempts)), key
-        # The generator can send a packet late.
         for field, count_field, values in [("mean_duration_seconds", "answered_count", durations),
                                            ("mean_post_dial_delay_seconds", "alerted_count", delays)]:
             if values:
                 mean = sum((row[field] or 0) * row[count_field] for row in rows) / len(values)
-                assert mean == pytest.approx(statistics.mean(values), abs=0.2), (key, field)
+                assert mean == pytest.approx(statistics.mean(values), abs=tolerance), (key, field)
 
 
 def test_quality_figures_are_those_of_the_calls_that_a_search_finds(cluster):
@@ -277,12 +284,13 @@ def test_point_of_a_plot_leads_to_its_calls(cluster, browser, tmp_path):
     browser.sign_in(cluster.nodes["index1"].url, cluster.token)
     browser.wait_for_element("nav a", "Statistics").click()
     browser.wait_for_element(".plot")
+    browser.wait_for_element("[name=since]").send_keys("5m")
     browser.wait_for_element("[name=interval]").send_keys("2s\n")
     browser.wait_for_element(".totals footer", "A point is 2 s")
+    browser.save_screenshot(str(tmp_path / "statistics.png"))
     browser.wait_for_element("button", "Download CSV").click()
     rows = list(csv.DictReader(wait_for_file(browser, tmp_path, "calls-*.csv").open()))
     assert {row["id"] for row in rows} == {record["id"] for record in export_records(cluster)}
-    browser.save_screenshot(str(tmp_path / "statistics.png"))
 
     browser.select_elements(".totals .legend")[0].click()
     browser.wait_for_element("h1", "Statistics of")
@@ -349,3 +357,13 @@ def test_deleted_call_leaves_the_export_and_the_statistics(cluster, calls):
     cluster.run_client("delete", call_id)
     assert call_id not in cluster.run_client("export").stdout
     assert count_inbound_attempts() == attempt_count - 1
+
+
+def test_outage_of_a_sniffer_makes_the_time_incomplete(cluster, browser):
+    wait_until(lambda: "proxy2: node_down" in cluster.run_client("stats", "--by", "node").stdout,
+               "the statistics name the outage", 40)
+    rows = read_statistics(cluster, "node", "--interval", "1000d")["rows"]
+    assert rows and all(row["is_incomplete"] for row in rows)
+    browser.sign_in(cluster.nodes["index1"].url + "/#/statistics?by=node", cluster.token)
+    browser.wait_for_element(".card", "proxy2: node_down")
+    assert browser.select_elements(".plot .incomplete")
