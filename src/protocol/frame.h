@@ -51,7 +51,7 @@ enum class DecodeResult : uint8_t {
   kMalformed,
 };
 
-// Decodes through the tags and tunnels in docs/design/capture.md, and stops at the first fragmented IP
+// Decodes through the tags and tunnels in docs/operator/traffic.md, and stops at the first fragmented IP
 // packet. `link_type` is a pcap LINKTYPE_ value. `packet` is meaningful only if the result is kDecoded.
 DecodeResult decode_frame(uint16_t link_type, ByteView frame, DecodedPacket& packet);
 
