@@ -7,7 +7,8 @@ import {createActionButton, createCard, createHtml} from './dom.js';
  * @param {Manifest} manifest
  * @param {() => void} reloadPage
  */
-export function createRetentionCard({id, is_kept: isKept, may_include_other_call: mayIncludeOtherCall}, reloadPage) {
+export function createRetentionCard(manifest, reloadPage) {
+  const {id, is_kept: isKept, is_held: isHeld, may_include_other_call: mayIncludeOtherCall} = manifest;
   const output = createHtml('div');
   const keptInput = createHtml('input', {type: 'checkbox', name: 'include_kept'});
   const keptLabel = createHtml('label', {class: 'checkbox', hidden: !isKept}, keptInput, 'Delete although it is kept');
@@ -38,10 +39,17 @@ export function createRetentionCard({id, is_kept: isKept, may_include_other_call
     const query = `?include_kept=${keptInput.checked}&include_other_call=${otherCallInput.checked}`;
     await modifyCall('DELETE', query, 'The deletion of');
   };
+  const releaseCall = async () => {
+    if (confirm('Release this call? If it is past the retention, it will be erased.')) {
+      await modifyCall('DELETE', '/keep', 'The release of');
+    }
+  };
   return createCard('Retention',
-    createHtml('p', {}, isKept ? 'The call is kept until it is deleted.' : 'The call expires with the retention period.'),
+    createHtml('p', {}, isHeld ? 'The call is kept by a hold on one of its numbers.' :
+      isKept ? 'The call is kept until it is released or deleted.' : 'The call expires with the retention period.'),
     createHtml('div', {class: 'export-form'},
       !isKept && createActionButton('Keep call', output, () => modifyCall('POST', '/keep', 'Keeping')),
+      isKept && createActionButton('Release call', output, releaseCall),
       keptLabel,
       otherCallLabel,
       createActionButton('Delete call', output, deleteCall)),

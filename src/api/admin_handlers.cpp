@@ -8,6 +8,7 @@
 #include "api/call_retention.h"
 #include "api/handlers.h"
 #include "api/related_calls.h"
+#include "api/subscriber_store.h"
 
 namespace callcap {
 namespace {
@@ -18,11 +19,14 @@ HttpResponse make_confirmation(const std::string& message) {
   return make_json_response({{"message", message}});
 }
 
+Json make_time_json(Timestamp time) { return time == 0 ? Json() : Json(format_time(time)); }
+
 Json make_token_json(const pb::Token& token) {
   return {{"name", token.name()},
           {"scope", get_scope_name(token.scope())},
           {"created_at", format_time(token.created_at())},
-          {"revoked_at", token.revoked_at() == 0 ? Json() : Json(format_time(token.revoked_at()))}};
+          {"revoked_at", make_time_json(token.revoked_at())},
+          {"expires_at", make_time_json(token.expires_at())}};
 }
 
 // `reason` follows the call's id in the message. `parameter` overrides the refusal.
@@ -59,7 +63,31 @@ ApiResult keep_call(const ApiRequest& request, pb::Manifest manifest) {
   RETURN_IF_ERROR(request.write_audit_entry("keep", manifest.id()));
   RETURN_IF_ERROR(backend.run_on_loop(
       [&] { return copy_and_keep_call(backend.node, backend.index, backend.store, manifest); }));
-  return make_confirmation(fmt::format("call {} is kept until it is deleted", manifest.id()));
+  backend.run_on_loop([&] { return note_kept_call(backend.node, backend.index, manifest.id()); })
+      .IgnoreError();
+  return make_confirmation(fmt::format("call {} is kept until it is released or deleted", manifest.id()));
+}
+
+ApiResult release_call(const ApiRequest& request, pb::Manifest manifest) {
+  ApiBackend& backend = request.backend;
+  ASSIGN_OR_RETURN(const auto holds, backend.run_on_loop([&] { return read_holds(backend.index); }));
+  const pb::SubscriberAction* hold = find_hold(holds, manifest);
+  const std::string id = manifest.id();
+  if (!manifest.keep_state().is_kept_directly()) {
+    return absl::InvalidArgumentError(
+        hold ? fmt::format("call {} is kept only by the hold on {}; release that number", id, hold->number())
+             : fmt::format("call {} is not kept by its id", id));
+  }
+  RETURN_IF_ERROR(request.write_audit_entry("release", id));
+  RETURN_IF_ERROR(to_unavailable(backend.run_on_loop([&]() -> Task<Status> {
+    // The hold may not have reached the call yet.
+    if (hold && !manifest.keep_state().is_held())
+      CO_RETURN_IF_ERROR(co_await backend.index.keep_call(manifest, {}, pb::KeepRecord::HOLD));
+    co_return co_await release_kept_call(backend.node, backend.index, manifest, pb::KeepRecord::DIRECT);
+  })));
+  return make_confirmation(
+      hold ? fmt::format("call {} is released, but stays kept by the hold on {}", id, hold->number())
+           : fmt::format("call {} is released, and expires with the retention", id));
 }
 
 ApiResult delete_call(const ApiRequest& request, pb::Manifest manifest) {
@@ -69,7 +97,12 @@ ApiResult delete_call(const ApiRequest& request, pb::Manifest manifest) {
   const auto refuse_kept_call = [&] {
     return refuse_deletion(request, manifest.id(), "call_is_kept", "is kept", "include_kept");
   };
-  if (manifest.is_kept() && !includes_kept) return refuse_kept_call();
+  if (!includes_kept) {
+    if (manifest.is_kept()) return refuse_kept_call();
+    // A hold keeps a call some seconds after its seal.
+    ASSIGN_OR_RETURN(const auto holds, backend.run_on_loop([&] { return read_holds(backend.index); }));
+    if (find_hold(holds, manifest)) return refuse_kept_call();
+  }
   if (manifest.may_include_other_call() && !includes_other_call) {
     return refuse_deletion(request, manifest.id(), "call_may_include_other_call",
                            "may include another call with the same Call-ID and From tag",
@@ -88,8 +121,9 @@ ApiResult delete_call(const ApiRequest& request, pb::Manifest manifest) {
 }
 
 ApiResult get_identity(const ApiRequest& request) {
-  return make_json_response(
-      {{"name", request.token.name()}, {"scope", get_scope_name(request.token.scope())}});
+  Json body = {{"name", request.token.name()}, {"scope", get_scope_name(request.token.scope())}};
+  if (request.token.expires_at() != 0) body["expires_at"] = format_time(request.token.expires_at());
+  return make_json_response(body);
 }
 
 ApiResult list_tokens(const ApiRequest& request) {
@@ -107,6 +141,8 @@ ApiResult create_token(const ApiRequest& request) {
   token.set_name(request.argument);
   token.set_scope(scope);
   token.set_created_at(backend.node.clock.get_time());
+  ASSIGN_OR_RETURN(const uint32_t seconds, request.http.get_integer("validity_seconds", 1, UINT32_MAX, 0));
+  if (seconds != 0) token.set_expires_at(token.created_at() + seconds * kSecond);
   RETURN_IF_ERROR(
       request.write_audit_entry("create_token", token.name() + " scope=" + get_scope_name(scope)));
   Json body = make_token_json(token);

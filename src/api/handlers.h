@@ -35,6 +35,7 @@ struct ApiBackend {
   ApiCounters counters;
   ClusterReportCache cluster_reports;
   ClusterMetrics cluster_metrics;
+  std::atomic<int> sign_in_count;  // Of the requests that wait for the identity provider.
 
   // Calls `create_task` on the event loop and blocks until the task has finished.
   template <typename Function>
@@ -79,6 +80,7 @@ ApiResult download_audio(const ApiRequest& request, pb::Manifest manifest);
 ApiResult list_dtmf_events(const ApiRequest& request, pb::Manifest manifest);
 ApiResult get_messages(const ApiRequest& request, pb::Manifest manifest);
 ApiResult keep_call(const ApiRequest& request, pb::Manifest manifest);
+ApiResult release_call(const ApiRequest& request, pb::Manifest manifest);
 ApiResult delete_call(const ApiRequest& request, pb::Manifest manifest);
 ApiResult search_calls(const ApiRequest& request);
 ApiResult export_calls(const ApiRequest& request);
@@ -90,9 +92,22 @@ ApiResult get_stop_safety(const ApiRequest& request);
 ApiResult start_maintenance(const ApiRequest& request);
 ApiResult end_maintenance(const ApiRequest& request);
 
+ApiResult add_hold(const ApiRequest& request);
+ApiResult release_hold(const ApiRequest& request);
+ApiResult list_holds_and_kept_calls(const ApiRequest& request);
+ApiResult plan_erasure(const ApiRequest& request);
+ApiResult start_erasure(const ApiRequest& request);
+ApiResult get_action(const ApiRequest& request);
+
 ApiResult list_rules(const ApiRequest& request);
 ApiResult add_rule(const ApiRequest& request);
 ApiResult remove_rule(const ApiRequest& request);
+
+// These three get no token.
+ApiResult get_sign_in_methods(const ApiRequest& request);
+ApiResult start_sign_in(const ApiRequest& request);
+ApiResult finish_sign_in(const ApiRequest& request);
+ApiResult approve_command_sign_in(const ApiRequest& request);
 
 ApiResult get_identity(const ApiRequest& request);
 ApiResult list_tokens(const ApiRequest& request);

@@ -2,41 +2,18 @@
 
 #include "cli/client_command.h"
 #include "cli/commands.h"
+#include "cli/option_types.h"
 #include "client/text_format.h"
 #include "client/text_table.h"
 
 namespace callcap {
 namespace {
 
-void add_keep_and_delete_commands(CommandLine& command_line) {
-  auto call_id = std::make_shared<std::string>();
-  CLI::App& keep = command_line.add_command("keep", "Exempt one call from retention (legal hold)");
-  add_call_id_argument(keep, *call_id);
-  set_client_action(command_line, keep, [call_id](const ApiClient& client) {
-    return send_modification(client, "POST", make_call_target(*call_id, "keep"));
-  });
-  CLI::App& erase = command_line.add_command("delete", "Erase one call irreversibly");
-  add_call_id_argument(erase, *call_id);
-  auto includes_kept = std::make_shared<bool>(false);
-  erase.add_flag("--include-kept", *includes_kept, "Erase the call even if it is kept");
-  auto includes_other_call = std::make_shared<bool>(false);
-  erase.add_flag("--include-other-call", *includes_other_call,
-                 "Erase the call even if it may include another with the same identifiers");
-  set_client_action(command_line, erase,
-                    [call_id, includes_kept, includes_other_call](const ApiClient& client) {
-                      return send_modification(
-                          client, "DELETE",
-                          make_call_target(*call_id, "",
-                                           {{"include_kept", fmt::to_string(*includes_kept)},
-                                            {"include_other_call", fmt::to_string(*includes_other_call)}}));
-                    });
-}
-
 void print_tokens(const Json& body) {
-  TextTable table({"NAME", "SCOPE", "CREATED", "REVOKED"});
+  TextTable table({"NAME", "SCOPE", "CREATED", "REVOKED", "EXPIRES"});
   for (const Json& token : body.at("tokens")) {
     table.add_row({get_text(token, "name"), get_text(token, "scope"), get_text(token, "created_at"),
-                   get_text(token, "revoked_at")});
+                   get_text(token, "revoked_at"), get_text(token, "expires_at")});
   }
   fmt::print("{}", table.render_text());
 }
@@ -45,6 +22,7 @@ void add_token_command(CommandLine& command_line) {
   struct Options {
     std::string name;
     std::string scope;
+    Duration validity = 0;
     bool prints_json = false;
   };
   auto options = std::make_shared<Options>();
@@ -57,9 +35,14 @@ void add_token_command(CommandLine& command_line) {
   create.add_option("--scope", options->scope, "What the token may do")
       ->required()
       ->check(CLI::IsMember({"signaling", "media", "admin"}));
+  add_duration_option(create, "--validity", options->validity, kSecond, 36500 * kDay,
+                      "Time after which the token expires (default: never)")
+      ->default_str("");
   set_client_action(command_line, create, [options](const ApiClient& client) {
-    const std::string target =
-        make_request_target({"v1", "tokens", options->name}, {{"scope", options->scope}});
+    const std::string target = make_request_target(
+        {"v1", "tokens", options->name},
+        {{"scope", options->scope},
+         {"validity_seconds", options->validity == 0 ? "" : std::to_string(options->validity / kSecond)}});
     return handle_response(
         client.send_request("POST", target),
         [](const Json& body) { fmt::print("{}\n", get_text(body, "token")); }, kUsageExitCode);
@@ -117,7 +100,6 @@ void add_decommission_command(CommandLine& command_line) {
 }  // namespace
 
 void add_admin_commands(CommandLine& command_line) {
-  add_keep_and_delete_commands(command_line);
   add_token_command(command_line);
   add_audit_command(command_line);
   add_decommission_command(command_line);

@@ -50,7 +50,8 @@ std::string render_summary(const Json& manifest) {
       manifest.value("may_include_other_call", false)
           ? "  It may include another call with the same Call-ID and From tag\n"
           : "",
-      manifest.value("is_kept", false) ? "  Kept until it is deleted with --include-kept\n" : "");
+      manifest.value("is_kept", false) ? "  Kept until it is released, or deleted with --include-kept\n"
+                                       : "");
 }
 
 std::string render_findings(const Json& manifest, const ReportOptions& options) {

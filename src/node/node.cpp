@@ -6,6 +6,7 @@
 
 #include "api/api_server.h"
 #include "api/monitoring.h"
+#include "api/retention_service.h"
 #include "base/time_units.h"
 #include "capture/capture_method.h"
 #include "capture/network_namespace.h"
@@ -147,6 +148,7 @@ class Node {
     }
     if (!options_.http_endpoint) return absl::OkStatus();
     server.listen_endpoint = *options_.http_endpoint;
+    server.oidc = options_.oidc;
     server.admin_token_hash = credentials_.admin_token_hash;
     server.etcd_members = {options_.etcd_urls, [files = credentials_.files](const EtcdUrl& url) {
                              return EtcdClient({url}, files).probe_members();
@@ -225,6 +227,9 @@ class Node {
     roles_.emplace(*context_, resources);
     if (!index_status_.ok()) loop_.spawn_task(retry_index_start());
     peers_->start_serving();
+    if (options_.http_endpoint)
+      loop_.spawn_task(
+          run_retention_service(*context_, roles_->get_index_client(), roles_->get_store_client()));
     loop_.spawn_task(keep_peers_connected(*context_));
     if (etcd_membership_ && options_.is_index)
       loop_.spawn_task(send_state_offers(*context_, *etcd_membership_));
