@@ -6,15 +6,15 @@ Each file records one design decision: the problem, the options with their numbe
 
 | Part | Files |
 |---|---|
-| Capture and overload | [The capture hook](capture-hook.md); [Capture log I/O and batch interval](capture-log-io.md); [A checkpoint schema that can evolve](checkpoint-schema.md); [The engine's packet path](engine-packet-path.md); [Recovery from full disks](full-disks.md); [Overload, checkpoints and the rings](overload-and-checkpoints.md); [Old systems and mirror ports](platforms.md); [Slow mirrors and recovery after a reboot](slow-mirrors.md); [Sniffer recovery](sniffer-recovery.md); [Traffic that the decoder does not know](undecoded-traffic.md) |
-| Signaling and links | [Which records of a Call-ID and From tag are one call](call-instances.md); [The end of a call that no node remembers](calls-without-state.md); [Finding the node that has a Call-ID](directory.md); [A HEP sender is on time or in an outage](hep-outages.md); [Which evidence links two legs](link-evidence.md); [Linking legs by their media](media-links.md); [Evidence for links and relay commands](signaling-evidence.md); [Signaling tracker](signaling-tracker.md); [Moves of a SIP address](sip-address-moves.md); [Audit against specifications and real equipment](specification-audit.md); [Decrypting SIP over TLS](tls-decryption.md); [Captures that lack packets and report no loss](unreported-losses.md) |
+| Capture and overload | [The capture hook](capture-hook.md); [Capture log I/O and batch interval](capture-log-io.md); [A checkpoint schema that can evolve](checkpoint-schema.md); [Early refusal](early-refusal.md); [The engine's packet path](engine-packet-path.md); [Recovery from full disks](full-disks.md); [Overload, checkpoints and the rings](overload-and-checkpoints.md); [Old systems and mirror ports](platforms.md); [Slow mirrors and recovery after a reboot](slow-mirrors.md); [Sniffer recovery](sniffer-recovery.md); [Traffic that the decoder does not know](undecoded-traffic.md) |
+| Signaling and links | [Which records of a Call-ID and From tag are one call](call-instances.md); [The end of a call that no node remembers](calls-without-state.md); [Finding the node that has a Call-ID](directory.md); [A HEP sender is on time or in an outage](hep-outages.md); [Which evidence links two legs](link-evidence.md); [Linking legs by their media](media-links.md); [Evidence for links and relay commands](signaling-evidence.md); [Signaling tracker](signaling-tracker.md); [Moves of a SIP address](sip-address-moves.md); [Audit against specifications and real equipment](specification-audit.md); [Decrypting SIP over TLS](tls-decryption.md); [Transfers that no single node sees](transfers.md); [Captures that lack packets and report no loss](unreported-losses.md) |
 | Media attribution | [Address ownership](address-ownership.md); [Attribution by elimination](attribution-by-elimination.md); [Evidence on contested ports](contested-ports.md); [Scope of a failure](failure-scope.md); [Calls with identical RTP](identical-rtp.md); [Late evidence](late-evidence.md); [Media that awaits a node for hours](long-partitions.md); [Media attribution](media-attribution.md); [Withheld packets](withheld-packets.md) |
 | Storage | [Audits by digest](audit-digests.md); [The block codec](block-codec.md); [The carrier mix, and what the block codec should do with it](carrier-mix.md); [Moving each payload once](data-path.md); [Derived payloads](derived-payloads.md); [Mirroring against erasure coding](erasure-coding.md); [The models of block format 2](g711-models.md); [Local parity groups](local-parity-groups.md); [Separate retention for payloads, RTP headers and signaling](media-retention.md); [Encoding on the relay's mirror](mirror-encoder.md); [Segments in an object store](object-store.md); [The size of a segment whose writer failed](segment-recovery.md); [Several disks per node](storage-servers.md) |
-| Index, seals and deletion | [Deletion and keep with late records](deletion-and-keep.md); [Other nodes keep a deletion log](deletion-log.md); [Each replica chooses its own witnesses](fixed-witnesses.md); [The index at a node's full size](index-at-size.md); [Ordering coverage behind records](index-coverage.md); [How an index replica stores a call](index-storage.md); [A deletion refuses a kept call](keep-and-delete.md); [Monotonic lookups](monotonic-lookups.md); [Possible gaps](possible-gaps.md); [Sealing after compaction, not before](seal-after-compaction.md); [The index keeps 64 shards](shard-count.md); [Sealing and availability across shard moves](shard-moves.md); [When a restarted replica may count](stale-replicas.md); [Unconfirmed seals](unconfirmed-seals.md) |
-| Cluster and operations | [One timeline, applied at capture](cluster-time.md); [Time by majority, and retention by elapsed time](cluster-time-majority.md); [Installation and operating procedures](deployment.md); [Enrolment and renewal](enrolment.md); [Requests and control bytes per node, from 100 to 1,000 nodes](fleet-requests.md); [Maintenance and status in a fleet](maintenance.md); [Cost per node from 20 to 1,000 nodes](scaling.md); [Running across data centres](sites.md); [RPC transport: gRPC or a plain TLS stream](transport.md) |
+| Index, seals and deletion | [Call records and rollups](call-records.md); [Deletion and keep with late records](deletion-and-keep.md); [Other nodes keep a deletion log](deletion-log.md); [Each replica chooses its own witnesses](fixed-witnesses.md); [The index at a node's full size](index-at-size.md); [Ordering coverage behind records](index-coverage.md); [How an index replica stores a call](index-storage.md); [A deletion refuses a kept call](keep-and-delete.md); [Monotonic lookups](monotonic-lookups.md); [Possible gaps](possible-gaps.md); [Sealing after compaction, not before](seal-after-compaction.md); [The index keeps 64 shards](shard-count.md); [Sealing and availability across shard moves](shard-moves.md); [When a restarted replica may count](stale-replicas.md); [Unconfirmed seals](unconfirmed-seals.md); [Erasure of withheld packets](withheld-erasure.md) |
+| Cluster and operations | [One timeline, applied at capture](cluster-time.md); [Time by majority, and retention by elapsed time](cluster-time-majority.md); [Installation and operating procedures](deployment.md); [Enrolment and renewal](enrolment.md); [Requests and control bytes per node, from 100 to 1,000 nodes](fleet-requests.md); [Maintenance and status in a fleet](maintenance.md); [Recording rules](recording-rules.md); [Cost per node from 20 to 1,000 nodes](scaling.md); [Single sign-on](single-sign-on.md); [Running across data centres](sites.md); [Holds and erasure by number](subscriber-actions.md); [RPC transport: gRPC or a plain TLS stream](transport.md) |
 | Dumps, findings and search | [Connections to the API](api-connections.md); [Merging observations in causal order](causal-merge.md); [Why fetches were slow on 400 machines](download-size.md); [AMR, further SRTP forms, T.38 and tunnel interfaces](fax-and-mobile-media.md); [The fetch path](fetch-path.md); [Findings from stream statistics](findings.md); [Searching for any form of a number](number-search.md); [Search by a peer's own attempts](peer-search.md); [Quality in windows](quality-windows.md); [Memory and I/O in split](split-io.md) |
 | Measurements | [Baseline](baseline.md); [CPU of per-call and fixed work](control-plane-cpu.md); [What the correctness fixes cost](cost-of-the-fixes.md); [CPU per observation](cpu-per-observation.md); [The figures of release 0.3.0](figures-of-0.3.0.md); [Figures of release 0.4.0](figures-of-0.4.0.md); [The test on 400 machines](fleet-test.md); [CPU of the index, and the fixed cost of a node](index-cpu.md); [CPU of the store role](store-cpu.md) |
-| Tests and reviews | [Independent audit](audit.md); [A judge with real software](carrier-test.md); [First independent check of the promises](first-promise-check.md); [Testing in the layout that a carrier deploys](least-privilege-layout.md); [Live faults](live-faults.md); [The length of the manual](manual.md); [Exceptions to the promises](promise-exceptions.md); [Review of relaxed checks](relaxed-checks.md); [Reviews of the releases](release-review.md); [Checks repeated on f9ceb89](repeated-checks.md); [Second review of changed tests and checkers](second-test-review.md); [What the simulation found](simulation.md); [The order of the test stages](test-stages.md); [Third review of changed tests and checkers](third-test-review.md); [Traffic generator and checker](traffic-generator.md) |
+| Tests and reviews | [Independent audit](audit.md); [A judge with real software](carrier-test.md); [First independent check of the promises](first-promise-check.md); [Fourth review of changed tests and checkers](fourth-test-review.md); [Testing in the layout that a carrier deploys](least-privilege-layout.md); [Live faults](live-faults.md); [The length of the manual](manual.md); [Exceptions to the promises](promise-exceptions.md); [Review of relaxed checks](relaxed-checks.md); [Reviews of the releases](release-review.md); [Checks repeated on f9ceb89](repeated-checks.md); [Second review of changed tests and checkers](second-test-review.md); [What the simulation found](simulation.md); [The order of the test stages](test-stages.md); [Third review of changed tests and checkers](third-test-review.md); [Traffic generator and checker](traffic-generator.md) |
 
 ## Bugs by cause
 
@@ -77,6 +77,7 @@ The groups are model-labelled, by the terms in each file's name.
 - [topology-hiding-tls-no-gap](bugs/topology-hiding-tls-no-gap.md)
 - [transaction-without-any-hep-copy](bugs/transaction-without-any-hep-copy.md)
 - [turn-over-tls-on-another-port](bugs/turn-over-tls-on-another-port.md)
+- [unread-tls-hides-messages](bugs/unread-tls-hides-messages.md)
 - [wrong-hep-clock-unlinks-short-call](bugs/wrong-hep-clock-unlinks-short-call.md)
 
 ### Late records against deletion, keep and expiry
@@ -470,8 +471,11 @@ The groups are model-labelled, by the terms in each file's name.
 - [second-answer-splits-after-outage](bugs/second-answer-splits-after-outage.md)
 - [second-invite-in-answered-call](bugs/second-invite-in-answered-call.md)
 - [second-relay-session-ends-call](bugs/second-relay-session-ends-call.md)
+- [silent-node-hides-next-call](bugs/silent-node-hides-next-call.md)
+- [stale-sender-beside-next-call](bugs/stale-sender-beside-next-call.md)
 - [tcp-late-retransmission](bugs/tcp-late-retransmission.md)
 - [ufo-datagram-split](bugs/ufo-datagram-split.md)
+- [upgrade-test-late-revision](bugs/upgrade-test-late-revision.md)
 
 ### Media on reused or shared ports
 
@@ -496,6 +500,7 @@ The groups are model-labelled, by the terms in each file's name.
 - [proxy-partition-loses-early-media](bugs/proxy-partition-loses-early-media.md)
 - [proxy-restart-withholds-media](bugs/proxy-restart-withholds-media.md)
 - [relay-forwards-foreign-stun](bugs/relay-forwards-foreign-stun.md)
+- [relay-rewrites-stale-report](bugs/relay-rewrites-stale-report.md)
 - [report-queries-lost](bugs/report-queries-lost.md)
 - [rtcp-on-unannounced-default-port](bugs/rtcp-on-unannounced-default-port.md)
 - [rtp-aggregate-read-as-ng](bugs/rtp-aggregate-read-as-ng.md)
@@ -511,6 +516,7 @@ The groups are model-labelled, by the terms in each file's name.
 - [topoh-keepalive-lost](bugs/topoh-keepalive-lost.md)
 - [turn-foreign-media](bugs/turn-foreign-media.md)
 - [turn-foreign-request](bugs/turn-foreign-request.md)
+- [voicemail-without-rtcp](bugs/voicemail-without-rtcp.md)
 - [websocket-keepalive-before-message](bugs/websocket-keepalive-before-message.md)
 - [withheld-file-is-empty](bugs/withheld-file-is-empty.md)
 - [withheld-track-emitted-twice](bugs/withheld-track-emitted-twice.md)
@@ -547,6 +553,7 @@ The groups are model-labelled, by the terms in each file's name.
 - [notify-after-bye](bugs/notify-after-bye.md)
 - [one-sided-bye-never-ends](bugs/one-sided-bye-never-ends.md)
 - [partition-restart-loses-media](bugs/partition-restart-loses-media.md)
+- [provisional-dump-of-missed-setup](bugs/provisional-dump-of-missed-setup.md)
 - [proxy-behind-outside-hop-no-gap](bugs/proxy-behind-outside-hop-no-gap.md)
 - [reboot-forgets-interface-use](bugs/reboot-forgets-interface-use.md)
 - [reinvite-failover-at-callee](bugs/reinvite-failover-at-callee.md)
@@ -558,6 +565,7 @@ The groups are model-labelled, by the terms in each file's name.
 - [retransmission-on-second-interface](bugs/retransmission-on-second-interface.md)
 - [sealed-in-progress](bugs/sealed-in-progress.md)
 - [second-kill-during-replay](bugs/second-kill-during-replay.md)
+- [short-call-precedes-offer-in-partition](bugs/short-call-precedes-offer-in-partition.md)
 - [skipped-tcp-gap-too-late](bugs/skipped-tcp-gap-too-late.md)
 - [stalled-storage-seals-calls](bugs/stalled-storage-seals-calls.md)
 - [takeover-leaves-false-gaps](bugs/takeover-leaves-false-gaps.md)
@@ -598,6 +606,7 @@ The groups are model-labelled, by the terms in each file's name.
 - [mpls-in-udp-label](bugs/mpls-in-udp-label.md)
 - [namespace-recreated](bugs/namespace-recreated.md)
 - [new-call-not-found](bugs/new-call-not-found.md)
+- [overlapping-calls-are-one](bugs/overlapping-calls-are-one.md)
 - [peer-update-crash-loop](bugs/peer-update-crash-loop.md)
 - [previous-release-ignores-filters](bugs/previous-release-ignores-filters.md)
 - [previous-release-omits-packets](bugs/previous-release-omits-packets.md)
@@ -606,6 +615,7 @@ The groups are model-labelled, by the terms in each file's name.
 - [ready-without-peers](bugs/ready-without-peers.md)
 - [refused-record-stops-sniffer](bugs/refused-record-stops-sniffer.md)
 - [reinvite-with-lower-cseq](bugs/reinvite-with-lower-cseq.md)
+- [release-changes-bytes-of-a-revision](bugs/release-changes-bytes-of-a-revision.md)
 - [reordered-request-loses-media](bugs/reordered-request-loses-media.md)
 - [sctp-interleaved-data](bugs/sctp-interleaved-data.md)
 - [sdp-under-multipart-type](bugs/sdp-under-multipart-type.md)
