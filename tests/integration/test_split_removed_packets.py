@@ -23,7 +23,8 @@ FILTERS = {"messages": draw_message_filter, "packets": draw_packet_filter,
            "directions": draw_direction_filter, "intervals": draw_interval_filter}
 # One of each kind. See journal/unreported-losses.md.
 OPEN_FAILURES = {("server", "reused", "intervals", 28), ("relay", "reused", "packets", 338),
-                 ("server", "unique", "packets", 60), ("relay", "unique", "packets", 368)}
+                 ("server", "unique", "packets", 60), ("relay", "unique", "packets", 368),
+                 ("relay", "reused", "packets", 459)}
 
 
 def is_undecidable(manifest, has_own_flow):

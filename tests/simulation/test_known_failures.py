@@ -57,3 +57,13 @@ def test_withheld_stream_that_outlasts_its_call_gives_no_needless_gap() -> None:
 @EXPECTED_FAILURE
 def test_stream_that_outlasts_its_call_is_rarely_withheld() -> None:
     assert list_failures([run_plan(DIRECTORY / "6015090.json", 6015090)]) == []
+
+
+@EXPECTED_FAILURE
+def test_timestamps_are_within_10_ms_without_a_clock_spread() -> None:
+    assert list_failures([run_plan(DIRECTORY / "no_clock_spread.json", 1)]) == []
+
+
+@EXPECTED_FAILURE
+def test_call_after_hours_without_index_nodes_has_no_gap() -> None:
+    assert list_failures([run_plan(DIRECTORY / "31000861.json", 31000861)]) == []
