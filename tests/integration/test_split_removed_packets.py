@@ -67,7 +67,7 @@ REGRESSIONS |= {("relay", identifiers, removal, seed) for identifiers, removal, 
     ("reused", "messages", [40, 66, 75, 96, 121, 140, 308]),
     ("reused", "packets", [14, 56, 59, 84, 95, 97, 290, 296, 312]),
     ("reused", "intervals", [84, 89, 167, 248]), ("reused", "directions", [268]),
-    ("unique", "packets", [107, 119, 203, 338, 347])] for seed in seeds}
+    ("unique", "packets", [17, 107, 119, 203, 338, 347])] for seed in seeds}
 
 
 def list_cases():
