@@ -149,6 +149,7 @@ The groups are model-labelled, by the terms in each file's name.
 - [audio-silent-in-relay-gap](bugs/audio-silent-in-relay-gap.md)
 - [audio-uses-second-node](bugs/audio-uses-second-node.md)
 - [blocked-caller-blames-relay](bugs/blocked-caller-blames-relay.md)
+- [carrier-false-findings](bugs/carrier-false-findings.md)
 - [consultation-shares-a-channel](bugs/consultation-shares-a-channel.md)
 - [direct-media-counts-as-loss](bugs/direct-media-counts-as-loss.md)
 - [direct-media-false-no-audio](bugs/direct-media-false-no-audio.md)
@@ -292,6 +293,7 @@ The groups are model-labelled, by the terms in each file's name.
 - [healthy-with-data-only-on-decommissioned-nodes](bugs/healthy-with-data-only-on-decommissioned-nodes.md)
 - [index-backup](bugs/index-backup.md)
 - [index-corruption-cascade](bugs/index-corruption-cascade.md)
+- [index-outage-discards-packets](bugs/index-outage-discards-packets.md)
 - [index-reboot-needs-every-node](bugs/index-reboot-needs-every-node.md)
 - [index-role-removed](bugs/index-role-removed.md)
 - [journal-tail-damage-unreported](bugs/journal-tail-damage-unreported.md)
@@ -367,6 +369,7 @@ The groups are model-labelled, by the terms in each file's name.
 - [reserved-memory-gives-false-gaps](bugs/reserved-memory-gives-false-gaps.md)
 - [shared-media-port-sheds-calls](bugs/shared-media-port-sheds-calls.md)
 - [shed-call-merges-with-reuse](bugs/shed-call-merges-with-reuse.md)
+- [shed-call-split-at-relay-session](bugs/shed-call-split-at-relay-session.md)
 - [shed-call-taken-for-transcoded-copy](bugs/shed-call-taken-for-transcoded-copy.md)
 - [shed-leg-is-a-call-of-its-own](bugs/shed-leg-is-a-call-of-its-own.md)
 - [shedding-never-ends](bugs/shedding-never-ends.md)
@@ -524,6 +527,7 @@ The groups are model-labelled, by the terms in each file's name.
 ### Outages that hid signaling, and ends that were inferred
 
 - [bye-after-four-idle-hours](bugs/bye-after-four-idle-hours.md)
+- [bypass-gap-awaits-unrelated-node](bugs/bypass-gap-awaits-unrelated-node.md)
 - [call-in-progress-stays-sealed](bugs/call-in-progress-stays-sealed.md)
 - [channel-queries-lost](bugs/channel-queries-lost.md)
 - [empty-range-gives-gap](bugs/empty-range-gives-gap.md)
@@ -620,6 +624,7 @@ The groups are model-labelled, by the terms in each file's name.
 - [sctp-interleaved-data](bugs/sctp-interleaved-data.md)
 - [sdp-under-multipart-type](bugs/sdp-under-multipart-type.md)
 - [second-sdp-part](bugs/second-sdp-part.md)
+- [simulated-timestamp-error](bugs/simulated-timestamp-error.md)
 - [simultaneous-callees-overwritten](bugs/simultaneous-callees-overwritten.md)
 - [sipp-aborts-under-load](bugs/sipp-aborts-under-load.md)
 - [tcx-program-attached-first](bugs/tcx-program-attached-first.md)

@@ -589,9 +589,10 @@ std::vector<pb::ManifestGap> find_live_gaps(const Call& call, const CallEnd& end
   std::vector<pb::ManifestGap> gaps = find_gaps_until(call, end, coverage, end.time + kTailDuration);
   const size_t known_count = gaps.size();
   for (const auto& [node, ranges] : find_bypassed_nodes(call, end, coverage)) {
-    // Another node's gap can be that of the address's other owner.
+    // Another node's gap during the call can be that of the address's other owner.
     const auto explains_loss = [&](const pb::ManifestGap& gap) {
-      return gap.node() == node || !ranges.get_intersection(from_proto(gap.range())).is_empty();
+      return gap.node() == node || (gap.range().start() <= end.time &&
+                                    !ranges.get_intersection(from_proto(gap.range())).is_empty());
     };
     if (std::ranges::any_of(std::span(gaps).first(known_count), explains_loss)) continue;
     append_gaps(gaps, node, ranges, get_gap_reason_name(GapReason::kAddressMoved),

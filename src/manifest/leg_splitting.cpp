@@ -199,6 +199,15 @@ Boundary find_session_boundary(const CallLeg& leg, const pb::Record& record, Rec
           has_invite ? start : std::min(start, record.time())};
 }
 
+// The nodes of a shed call publish none of its further SIP, so that cannot explain the session of a failover.
+bool follows_shed_invite(const CallLeg& leg, const pb::Record& session, RecordSpan records) {
+  return std::ranges::any_of(records, [&](const pb::Record* record) {
+    const Timestamp time = record->shed().invite_time();
+    return time != 0 && leg.scope.contains(time) && time <= session.time() &&
+           session.time() < time + kRetryWindow;
+  });
+}
+
 // Ends the scope of `leg` before `start`, and returns the remainder with its states.
 CallLeg take_later_call(CallLeg& leg, Timestamp start) {
   const Timestamp boundary = start - kScopeMargin;
@@ -332,6 +341,8 @@ void split_legs(RecordSpan records, const ReversedStarts& reversed_starts, const
     Boundary boundary;
     if (session.is_instance()) {
       boundary = find_session_boundary(*leg, *record, sessions, has_link);
+      if (boundary.reuse == Reuse::kUndecided && follows_shed_invite(*leg, *record, records))
+        boundary.reuse = Reuse::kSameCall;
     } else if (const auto start =
                    find_start_of_session_call(*leg, *record, sessions, precedes_missed_start(*leg))) {
       boundary = {Reuse::kOtherCall, *start};

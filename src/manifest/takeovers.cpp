@@ -181,12 +181,15 @@ RangeSet find_possible_move_times(const Call& call, const CallEnd& end, const Co
 
 RangesByNode find_bypassed_nodes(const Call& call, const CallEnd& end, const CoverageTable& coverage) {
   const std::set<std::string> nodes = call.get_nodes();
-  if (!is_published_until(coverage, nodes, call.get_shards(), end.time + kTailDuration)) return {};
+  const auto is_published = [&](const std::set<std::string>& names) {
+    return is_published_until(coverage, names, call.get_shards(), end.time + kTailDuration);
+  };
   const TimeRange window = {call.get_start(), end.time + kMediaTrailDuration};
-  RangesByNode bypassed = find_sender_losses(call);
+  RangesByNode bypassed = is_published(nodes) ? find_sender_losses(call) : RangesByNode();
   for (auto& [node, ranges] : bypassed) ranges = ranges.get_intersection(window);
   for (const std::string& node : nodes) {
-    if (is_bypassed(call, node, {}) && !find_standby_windows(call, end, window).contains(node))
+    if (is_bypassed(call, node, {}) && is_published({node}) &&
+        !find_standby_windows(call, end, window).contains(node))
       bypassed[node].add_range(window);
   }
   return bypassed;

@@ -82,5 +82,5 @@ def test_cutting_off_a_site_affects_only_its_own_calls(tmp_path):
         wait_until(has_caught_up, "site1 has published its capture logs", 120)
         # Without the index, a site cannot seal its own calls.
         report = playback.check_calls("--site", "site1")
-        assert set(report["violations"]) == {"late_seal"}
+        assert set(report["violations"]) == {"late_seal"}, report["violations"]
         assert report["gaps"] == {}
