@@ -627,6 +627,7 @@ The groups are model-labelled, by the terms in each file's name.
 - [simulated-timestamp-error](bugs/simulated-timestamp-error.md)
 - [simultaneous-callees-overwritten](bugs/simultaneous-callees-overwritten.md)
 - [sipp-aborts-under-load](bugs/sipp-aborts-under-load.md)
+- [status-lag-omits-backlog](bugs/status-lag-omits-backlog.md)
 - [tcx-program-attached-first](bugs/tcx-program-attached-first.md)
 - [turn-media-on-another-node](bugs/turn-media-on-another-node.md)
 - [unversioned-registration-ignored](bugs/unversioned-registration-ignored.md)

@@ -19,9 +19,9 @@ using MetricTotals = std::map<std::string, double>;
 constexpr size_t kMaxOutageCountPerNode = 10;
 // The nodes of a brief status share this many outages, but each has its latest.
 constexpr size_t kBriefOutageCount = 300;
-constexpr std::string_view kBriefMetrics[] = {"sniffer_active_calls", "sniffer_admission_level",
-                                              "store_stored_bytes", "capture_uses_af_packet",
-                                              "capture_uses_mirror_port"};
+constexpr std::string_view kBriefMetrics[] = {"sniffer_active_calls",     "sniffer_admission_level",
+                                              "store_stored_bytes",       "capture_uses_af_packet",
+                                              "capture_uses_mirror_port", "sniffer_publish_lag_seconds"};
 
 const char* get_node_state(const pb::NodeInfo& info, const StatusOr<pb::NodeStatus>& status) {
   if (info.is_decommissioned()) return "decommissioned";
@@ -59,7 +59,8 @@ void add_coverage(const pb::NodeInfo& info, const NodeCoverage& coverage, Timest
   if (coverage.covered_until == 0 || !info.is_sniffer() || info.is_decommissioned()) return;
   const Duration lag = std::max<Duration>(0, now - coverage.covered_until);
   node["covered_until"] = format_time(coverage.covered_until);
-  node["lag_seconds"] = to_seconds(lag);
+  // After an outage, the latest coverage is published before the backlog.
+  node["lag_seconds"] = std::max(to_seconds(lag), node["metrics"].value("sniffer_publish_lag_seconds", 0.0));
 }
 
 // Adds the alerts that a node cannot raise for itself.

@@ -391,6 +391,18 @@ TEST_F(ApiTest, ReportsReadinessMetricsAndClusterStatus) {
   EXPECT_THAT(kinds, testing::IsSupersetOf({"node_down", "retention_does_not_fit"}));
 }
 
+TEST_F(ApiTest, LagOfANodeIncludesItsUnpublishedBacklog) {
+  run_on_loop([&] {
+    pb::NodeInfo node = *membership.get_view()->find_node("api1");
+    node.set_is_sniffer(true);
+    membership.register_node(node);
+    index.coverage = std::vector{NodeCoverage{.node = "api1", .covered_until = 4000000000 * kSecond}};
+    add_metric(node_status, "sniffer_publish_lag_seconds", "Lag.", 50);
+  });
+  for (const char* target : {"/v1/status", "/v1/status?brief=true"})
+    EXPECT_EQ(request_json(target)["nodes"][0]["lag_seconds"], 50) << target;
+}
+
 TEST_F(ApiTest, StatusReportsARoleWhoseNodesAreAllDecommissioned) {
   const auto register_node = [&](const std::string& name, bool is_decommissioned) {
     pb::NodeInfo node;
