@@ -609,6 +609,7 @@ The groups are model-labelled, by the terms in each file's name.
 - [mgcp-transaction-id-two-agents](bugs/mgcp-transaction-id-two-agents.md)
 - [mpls-in-udp-label](bugs/mpls-in-udp-label.md)
 - [namespace-recreated](bugs/namespace-recreated.md)
+- [new-call-briefly-listed-as-two](bugs/new-call-briefly-listed-as-two.md)
 - [new-call-not-found](bugs/new-call-not-found.md)
 - [overlapping-calls-are-one](bugs/overlapping-calls-are-one.md)
 - [peer-update-crash-loop](bugs/peer-update-crash-loop.md)
