@@ -17,6 +17,7 @@ pytestmark = pytest.mark.live
 SCENARIO = {"seed": 61, "concurrent_calls": 200, "duration_seconds": 125, "mean_talk_seconds": 15}
 EARLY_CALLS_END = 10
 MAX_MIRROR_LAG_SECONDS = 0.25
+MAX_PUBLICATION_LAG_SECONDS = 10
 
 
 def check_calls_before(playback, scenario_seconds, *options):
@@ -25,9 +26,10 @@ def check_calls_before(playback, scenario_seconds, *options):
     return run_traffic_command("check", playback.scenario, *options, environment=environment)
 
 
-def hash_early_dumps(playback):
-    report = check_calls_before(playback, EARLY_CALLS_END)
-    assert report["exact_call_count"] == report["call_count"] > 20, json.dumps(report)
+def hash_early_dumps(playback, outages=()):
+    """An outage within 40 s of a call's end is a possible gap of it, but never a gap."""
+    report = check_calls_before(playback, EARLY_CALLS_END, *outages)
+    assert report["exact_call_count"] == report["call_count"] > 20 and not report["gaps"], json.dumps(report)
     return report["dump_digest"]
 
 
@@ -39,6 +41,11 @@ def upgrade_node(cluster, name):
     assert Path(f"/proc/{cluster.nodes[name].get_pid()}/exe").samefile(CALLCAP)
     is_sniffer = "sniffer" in cluster.nodes[name].roles
     return ["--outage", name, start - MAX_MIRROR_LAG_SECONDS, time.time()] if is_sniffer else []
+
+
+def add_unpublished_time(outage):
+    """Until a mirror has published a sniffer's log, its coverage ends at its last published slice."""
+    return outage and [*outage[:2], outage[2] - MAX_PUBLICATION_LAG_SECONDS, outage[3]]
 
 
 def wait_for_takeover(cluster, name):
@@ -64,13 +71,14 @@ def test_rolling_upgrade_keeps_stored_dumps_and_captures_calls():
         upgrade_start = playback.get_elapsed_seconds()
         outages = []
         for name in sorted(cluster.nodes, key=lambda name: get_upgrade_order(cluster.nodes[name])):
-            outages += upgrade_node(cluster, name)
-            assert hash_early_dumps(playback) == previous_digest, name
+            outage = upgrade_node(cluster, name)
+            assert hash_early_dumps(playback, outages + add_unpublished_time(outage)) == previous_digest, name
+            outages += outage
             if cluster.nodes[name].interface_names:
                 wait_for_takeover(cluster, name)
         report = playback.check_calls(*outages)
         assert not report["violations"] and report["gap_share"] <= MAX_GAP_SHARE, json.dumps(report)
-        assert hash_early_dumps(playback) == previous_digest
+        assert hash_early_dumps(playback, outages) == previous_digest
 
         # The last seconds of these calls were only in a capture log of the previous release.
         report = check_calls_before(playback, upgrade_start - 1, *outages)
