@@ -26,6 +26,9 @@
 namespace callcap {
 namespace {
 
+// From a relay command to the LegRecord of the message that it belongs to.
+constexpr Duration kMaxSignalingRecordDelay = kSecond;
+
 // Far above the difference between the clocks of two nodes.
 constexpr Duration kMaxClockLead = 10 * kSecond;
 // No replica removes a record sooner after its retention, also with a clock that leads.
@@ -453,6 +456,25 @@ bool has_call_evidence(const Call& call) {
          });
 }
 
+// True if `call` is only a relay session, which SIP that is not yet published can show to be a failover or
+// retry of one of `earlier_calls`.
+bool awaits_signaling(const Call& call, const EvaluatedCall& result,
+                      std::span<const EvaluatedCall> earlier_calls, const CoverageSnapshot& coverage) {
+  const CallLeg& root = call.get_root();
+  if (result.is_final() || call.legs.size() > 1 || !root.states.empty() || !root.undecided_start)
+    return false;
+  const auto precedes_root = [&](const LegScope& leg) {
+    return leg.id == root.id && leg.scope.end == root.scope.start;
+  };
+  return std::ranges::any_of(earlier_calls, [&](const EvaluatedCall& earlier) {
+    if (earlier.is_final() || std::ranges::none_of(earlier.legs, precedes_root)) return false;
+    std::set<std::string> nodes = result.nodes;
+    nodes.insert(earlier.nodes.begin(), earlier.nodes.end());
+    return !is_published_until(coverage.timelines.get_table(get_timeline(call)), nodes, result.shards,
+                               root.start + kMaxSignalingRecordDelay);
+  });
+}
+
 // Returns the result for a row that gives no call, if a lookup must not just omit it.
 std::optional<EvaluatedCall> evaluate_row(const RowSet& legs, const std::string& key, const MergedRow& row) {
   const LegId leg = parse_leg_key(key);
@@ -563,6 +585,9 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
         complete_evaluation(legs, call, coverage, scope, context, cache, arena, result);
       if (!evaluation.needs_coverage && lists_possible_gaps)
         add_possible_gaps(legs, call, coverage, evaluation, result);
+      if (!evaluation.needs_coverage && scope != ManifestScope::kFinalCalls &&
+          awaits_signaling(call, result, evaluation.calls, coverage))
+        continue;
       set_keep_state(call, result.manifest);
       // A seal on the timeout needs the state of the replicas of all the call's shards.
       evaluation.needs_coverage |= !result.is_final() && is_past_seal_timeout(call, result.end, coverage) &&

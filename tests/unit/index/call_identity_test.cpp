@@ -42,6 +42,34 @@ class CallIdentityTest : public IndexFixture {
   }
 };
 
+TEST_F(CallIdentityTest, RelaySessionIsASecondCallOnlyOnceTheProxyHasPublishedItsTime) {
+  // The proxy's latest record is that of the INVITE, or of a challenge.
+  for (const bool has_ended : {false, true}) {
+    for (const bool is_retry : {true, false}) {
+      const TestLeg leg = make_leg(std::to_string(has_ended + 2 * is_retry));
+      pb::Record state = leg.make_state("proxy", 0, has_ended ? leg.start + kMillisecond : 0);
+      state.mutable_leg_state()->set_is_instance(true);
+      pb::Record session = leg.make_expectation("relay", "proxy", 0);
+      session.mutable_expectation()->set_call_id(leg.call_id);
+      session.mutable_expectation()->set_sees_sip(true);
+      session.mutable_expectation()->set_starts_session(true);
+      session.mutable_expectation()->set_is_instance(true);
+      get_publisher("proxy").publish_record(state);
+      get_publisher("relay").publish_record(session);
+      session.set_time(cluster->get_time());
+      get_publisher("relay").publish_record(session);
+      cluster->run_for(1500 * kMillisecond);
+      EXPECT_EQ(find_calls(leg.call_id)->size(), 1);
+
+      state = leg.make_state("proxy", session.time());
+      state.mutable_leg_state()->set_is_instance(true);
+      if (is_retry) get_publisher("proxy").publish_record(state);
+      cluster->run_for(15 * kSecond);
+      EXPECT_EQ(find_calls(leg.call_id)->size(), is_retry ? 1 : 2);
+    }
+  }
+}
+
 TEST_F(CallIdentityTest, IdOfADeletedCallNamesNoOtherCall) {
   const std::vector<pb::Manifest> calls = {add_sealed_call(), add_sealed_call(), add_sealed_call()};
   for (const pb::Manifest& call : {calls[0], calls[2]}) {
