@@ -1,4 +1,4 @@
-"""Runs one step of the fleet test on one machine. docs/operator/performance.md lists the steps."""
+"""Runs one step of the fleet test on one machine. docs/development/testing.md lists the steps."""
 
 import argparse
 import json
@@ -9,6 +9,8 @@ from pathlib import Path
 from bench.fleet.clock import measure_clock_offset_ms, request_start_seconds, serve_time
 from bench.fleet.latency import measure_fetches
 from bench.fleet.machine import Machine, list_nodes
+from bench.fleet.machine_profile import profile_machine
+from bench.fleet.profile_summary import summarize_profiles
 from bench.fleet.report import measure_fleet
 from tools.harness.processes import CALLCAP_TRAFFIC, CORE_COUNT, run_command
 from tools.harness.program import run_program
@@ -54,6 +56,15 @@ def print_fetch_latency(arguments: argparse.Namespace) -> None:
     print(json.dumps(measure_fetches(scenario, arguments.clients, end_seconds), indent=1))
 
 
+def print_profile(arguments: argparse.Namespace) -> None:
+    profile = profile_machine(arguments.host, arguments.log_directory, arguments.directory, arguments.seconds)
+    print(json.dumps(profile))
+
+
+def print_summary(arguments: argparse.Namespace) -> None:
+    print(json.dumps(summarize_profiles([json.loads(file.read_text()) for file in arguments.files])))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python3 -m bench.fleet", description=__doc__)
     parser.add_argument("first_host", type=socket.gethostbyname, help="runs etcd and the time server")
@@ -73,16 +84,23 @@ def main() -> None:
     report = commands.add_parser("report", help="print CPU, traffic and disk per observation, and the totals")
     report.add_argument("--seconds", type=float, default=30)
     report.set_defaults(action=lambda arguments: print(json.dumps(measure_fleet(arguments.seconds))))
+    profile = commands.add_parser("profile", help="print where this machine's time goes, during the traffic")
+    profile.add_argument("--seconds", type=float, default=30, help="for the rates, and again for the phases")
+    profile.set_defaults(action=print_profile)
+    summarize = commands.add_parser("summarize", help="combine the outputs of `profile`")
+    summarize.add_argument("files", type=Path, nargs="+")
+    summarize.set_defaults(action=print_summary)
+    for command in (start, profile):
+        command.add_argument("--host", type=socket.gethostbyname, required=True, help="this machine")
+        command.add_argument("--log-directory", type=Path, required=True)
     for command in (start, play, fetch):
         command.add_argument("--scenario", type=Path, required=True)
-    for command in (start, play):
+    for command in (start, play, profile):
         command.add_argument("--directory", type=Path, required=True, help="for this machine's data")
     start.add_argument("--machine-index", type=int, required=True)
-    start.add_argument("--host", type=socket.gethostbyname, required=True, help="this machine")
     start.add_argument("--index-count", type=int, default=3)
     start.add_argument("--store-count", type=int, default=3, help="0 gives the sniffers the store role")
     start.add_argument("--credentials", type=Path, required=True, help="the output of `callcap init`")
-    start.add_argument("--log-directory", type=Path, required=True)
     start.add_argument("node_options", nargs="*", help="after --, further options for `callcap node`")
 
     arguments = parser.parse_args()

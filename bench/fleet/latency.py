@@ -4,6 +4,7 @@ import bisect
 import http.client
 import os
 import random
+import statistics
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable
@@ -28,6 +29,7 @@ class Fetch:
     status: int  # 0 if the connection failed.
     milliseconds: float
     step_milliseconds: dict[str, float]
+    body_size: int
 
 
 def get_call_seconds(call: JsonObject) -> float:
@@ -51,6 +53,17 @@ def summarize_groups(fetches: list[Fetch], get_key: Callable[[Fetch], int | str]
     return {str(key): format_percentiles(groups[key]) for key in sorted(groups)}
 
 
+def describe_percentile_range(fetches: list[Fetch], first_rank: float, last_rank: float) -> JsonObject:
+    """Returns the means of the fetches whose duration is between these ranks."""
+    ordered = sorted(fetches, key=lambda fetch: fetch.milliseconds)
+    values = defaultdict(list)
+    for fetch in ordered[int(first_rank * len(ordered)):int(last_rank * len(ordered))]:
+        totals = {"milliseconds": fetch.milliseconds, "call_seconds": get_call_seconds(fetch.call)}
+        for name, value in (totals | {"body_bytes": fetch.body_size} | fetch.step_milliseconds).items():
+            values[name].append(value)
+    return {name: round(statistics.mean(numbers), 1) for name, numbers in values.items()}
+
+
 def run_client(scenario: JsonObject, calls: list[JsonObject], url: str, end_seconds: float) -> list[Fetch]:
     """`calls` is sorted by end."""
     client = DumpClient(url, os.environ)
@@ -65,7 +78,8 @@ def run_client(scenario: JsonObject, calls: list[JsonObject], url: str, end_seco
             status, seconds = client.time_fetch(random.choice(call["call_ids"]))
         except (OSError, http.client.HTTPException):
             client, status, seconds = DumpClient(url, os.environ), 0, 0
-        fetches.append(Fetch(elapsed, call, status, 1000 * seconds, client.step_milliseconds))
+        steps = client.step_milliseconds
+        fetches.append(Fetch(elapsed, call, status, 1000 * seconds, steps, client.body_size))
     return fetches
 
 
@@ -95,5 +109,7 @@ def measure_fetches(scenario: JsonObject, client_count: int, end_seconds: float)
         "by_step": {
             step: format_percentiles(dump.step_milliseconds[step] for dump in dumps) for step in steps
         },
+        "typical": describe_percentile_range(dumps, 0.45, 0.55),
+        "slowest_percent": describe_percentile_range(dumps, 0.99, 1),
         "failures_by_sites": summarize_groups([fetch for fetch in fetches if fetch.status != 200], get_sites),
     }

@@ -33,6 +33,7 @@ class DumpClient:
         self._dump = ctypes.create_string_buffer(0)
         # The Server-Timing header of the last response.
         self.step_milliseconds: dict[str, float] = {}
+        self.body_size = 0
 
     def time_fetch(self, call_id: str) -> tuple[int, float]:
         """Returns the HTTP status, and the seconds from the request to the last decompressed byte."""
@@ -40,6 +41,7 @@ class DumpClient:
         self._connection.request("GET", get_call_path(call_id) + "/pcapng", None, self._headers)
         response = self._connection.getresponse()
         body = response.read()
+        self.body_size = len(body)
         if response.getheader("Content-Encoding") == "zstd":
             self._decompress_body(body)
         steps = re.findall(r"(\w+);dur=([\d.]+)", response.getheader("Server-Timing", ""))
