@@ -3,3 +3,58 @@
 **Questions that one machine cannot answer.** Does the main job still hold at Rovena's size, with 111+9 stripes, the directory and the witnesses, none of which has run on separate machines?
 How long does each phase take on the median, the 90th and the last machine, what do the machines wait for, and which limit comes first when the load rises?
 A rehearsal on 20 machines checks the scripts.
+
+## Method
+
+`bench/fleet/400_machines.json` for 300 s: 67,000 concurrent calls, 1,830 new calls/s, Zipf load, clocks 80 ms apart. 12 index nodes, and 24 proxies, 247 relays and 117 gateways that also store, on 400 virtual machines
+of 2 to 8 cores. They were joined by user-space tunnels with a round trip of at least 2 ms, their cores differed in speed by a factor of 2, and the host took up to a whole core from some. Generator and tunnel used seven times
+callcap's CPU on the same machines. `bench.fleet profile` read each node's scheduler statistics, disk and counters from 100 to 130 s, and sampled its phases every 100 ms for four whole slices. Five clients fetched random calls.
+From 215 to 252 s, eight machines (2%) were destroyed: the busiest relay, three more relays, an index node, a proxy and two gateways.
+
+## First table: 25167d79, seed 51001, before any speed work
+
+| Job | Took | Limit | How the limit is counted |
+|---|---|---|---|
+| Capture and store 18.9 M observations/s, without the hook | 43.2 cores | 7.7 cores | 405 ns per observation: the stages' roofline, with 0.1 ns per byte copied or encrypted and 100 µs per sync. These cores are slower than the one it was counted for |
+| End of a slice to its publication | 6.2 s | About 0.2 s; 2.2 s with the wait for late bindings | The busiest relay's slice at 405 ns on its 8 cores is 0.1 s; three round trips and two syncs; 80 ms of clock spread |
+| Hang-up to seal | 47.2 s; p99 52.7 s | About 2.2 s | 2 s without a packet, and the row above |
+| Fetch of the typical call (24 s, 339 kB) | 50 ms | About 11 ms | Four round trips (client, index quorum, linked legs, blocks), and 3 ms for 339 kB at 1 Gbit/s |
+
+| Phase, in seconds after the slice's end | Half of the machines | 90% | Last | Long tail |
+|---|--:|--:|--:|--:|
+| The encoder has all fragments | 4.2 | 4.3 | 4.4 to 6.4 | 0.1 to 2.1 |
+| It has built all blocks | 4.4 | 4.8 to 5.0 | 5.3 to 5.7 | 0.4 to 0.9 |
+| The sniffer's coverage is on the index | 6.0 to 6.4 | 6.5 to 6.9 | 7.0 to 7.2 | 0.2 to 0.5 |
+| The same with 2% of the machines destroyed | 6.4 to 6.6 | 6.8 to 6.9 | 7.3 to 8.3 | 0.5 to 1.4 |
+
+| Fetch, in ms | Total | Lookup | Then the audit entry | Then the first blocks | Rest: merge, send, decompress |
+|---|--:|--:|--:|--:|--:|
+| Typical | 50 | 21 | 12 | 7 | 10 |
+| Slowest 1% (p99 149) | 186 | 67 | 53 | 27 | 39 |
+| Slowest 1% across the destructions (p99 335, none failed) | 560 | 294 | 251 | 3 | 12 |
+| Slowest 1% with 216 clients at 700 fetches/s (p99 630 to 1,070, none failed) | 960 to 1,440 | 440 to 640 | 160 to 300 | 70 to 250 | |
+
+| Share of each second, median machine (90th percentile) | Relay | Gateway | Proxy | Index |
+|---|--:|--:|--:|--:|
+| Computing, outside the kernel | 6.0% | 5.4% | 8.8% | 37% |
+| In the kernel: sending, writing, waking up | 2.2% (3.5%) | 2.3% (3.5%) | 3.1% (4.0%) | 8.1% (10%) |
+| Runnable, waiting for a core | 7.1% (15%) | 6.7% (12%) | 8.8% (12%) | 13% (22%) |
+| Disk busy, beside the above | 6.3% (12%) | 7.0% (12%) | 6.8% (9.1%) | 9.0% (12%) |
+| Idle, waiting for a timer or a peer | 85% | 86% | 79% | 42% |
+| Sent, MB/s | 4.4 (9.7) | 6.0 (13) | 2.7 (4.1) | 5.5 (5.7) |
+| Cores of all such machines | 23.2 | 10.9 | 3.1 | 6.0 |
+
+**Why the last were last.** They waited for others. A machine's publication time has no correlation with its load (0.05), its stolen time (0.04), its disk (0.05) or its core's speed (0.13), but follows its role: the median is 6.0 s for relays,
+6.6 s for proxies and 6.7 s for gateways. A relay encodes its own calls. A gateway or proxy sends fragments to a hundred encoders or more, and publishes when the slowest has synced its stripe.
+The last to build blocks were busy relays, and one whose host took a core. The slowest fetches were of ordinary calls (28 s): they waited at the index, whose one thread also seals.
+
+**What it says.** Time to the dump is coordination: of the 47 s, under 1 s is work, and the rest is the 37 s tail, the slice and fixed waits. CPU is fixed cost: over the 247 relays, a line through CPU and load
+gives 49 ms/s per machine plus 880 ns per observation, so half of a relay's CPU does not depend on its own traffic. Part of that is its work as a store node for the others. The fleet made 66,700 requests/s and 89 TLS handshakes/s.
+At 437,000 observations per CPU-second, this code is slower than that of [the earlier run](fleet-test.md#the-second-run), 591,000, although on other hosts.
+
+**Checks.** No call was shed and no packet dropped. Of 4,000 sampled calls that ended before 200 s, 3,999 were exact. One had six timestamps 97 ms early on one gateway, against a tolerance of 90 ms.
+200 calls of the destroyed relay passed, with their gaps. The generator was late by 34 ms on the median machine and 1.2 s on the worst, and the checker allowed 2 s. Nine seals took over 60 s after the destructions.
+
+**What failed.** The check of the other calls during the faults timed out, because planning 550,000 calls takes a checker 40 s and each sampled call more. I then lost the sampled manifests, by releasing the machines before I saw that
+their copy had been refused for its size. So this run does not show the share of unaffected calls. The sealers counted 77,000 seals with gaps, where 28,000 calls passed a destroyed machine; they also counted 620,000 seals of 548,000 calls,
+because several sealers can seal one call at once. In the rehearsal, two generators with one thread each ran 1.2 and 1.6 s late, which failed its check; they got more cores.
