@@ -211,9 +211,7 @@ StatusOr<std::unique_ptr<ApiServer>> start_api_server(ApiOptions options, NodeCo
     spdlog::warn("cannot read the deferred audit entries: {}", get_message(status));
   const std::shared_ptr<ApiBackend> backend(
       new ApiBackend{context, index, store, TokenStore(index, options.admin_token_hash),
-                     DownloadBudget(options.max_download_count, options.download_memory_allowance,
-                                    options.shared_download_memory_size),
-                     MaintenancePlanner(context, options.etcd_members), options});
+                     DownloadBudget(options), MaintenancePlanner(context, options.etcd_members), options});
   return start_https_server(
       options, [backend](const HttpRequest& request) { return handle_request(*backend, request); });
 }

@@ -22,11 +22,14 @@ struct ApiOptions {
   Duration request_timeout = 5 * kSecond;
   // Of the connections whose request is not being answered. One more evicts one of them.
   size_t max_waiting_connection_count = 2048;
-  // Requests that read packets beyond this many at a time are refused at once.
+  // Requests that read packets beyond this many at a time wait in a queue.
   size_t max_download_count = 64;
-  // So are those that need more memory than their own allowance plus what is left of the shared size.
+  // So do those that need more memory than their own allowance plus what is left of the shared size.
   size_t download_memory_allowance = size_t{8} << 20;
   size_t shared_download_memory_size = size_t{1} << 30;
+  // Each occupies one of the server's 512 handler threads, and the rest must suffice for other requests.
+  size_t max_queued_download_count = 320;
+  Duration download_queue_timeout = 10 * kSecond;
   EtcdMembers etcd_members;
   OidcOptions oidc;
 };

@@ -1,41 +1,39 @@
 #pragma once
 
+#include <condition_variable>
+#include <list>
 #include <mutex>
-#include <utility>
+
+#include "api/api_server.h"
 
 namespace callcap {
 
-// Bounds the number and the memory of concurrent downloads. Each download has an allowance of its own and
-// takes only the rest from the shared size, so large downloads never displace ordinary ones. Thread-safe.
+// Bounds the number and the memory of concurrent downloads, and queues the others. Each download has an
+// allowance of its own and takes only the rest from the shared size, so large downloads never displace
+// ordinary ones. Thread-safe.
 class DownloadBudget {
  public:
-  DownloadBudget(size_t max_count, size_t own_size, size_t shared_size)
-      : max_count_(max_count), own_size_(own_size), shared_size_(shared_size) {}
+  explicit DownloadBudget(ApiOptions options) : options_(std::move(options)) {}
 
+  // Blocks until the earlier requests are served. Returns false if the queue is full or its timeout passes.
   // A `size` above the whole shared size is granted while no other download uses any of that.
-  bool try_reserve(size_t size) {
-    const std::lock_guard lock(mutex_);
-    const size_t excess = get_excess(size);
-    if (count_ == max_count_ || (excess > 0 && used_size_ > 0 && used_size_ + excess > shared_size_))
-      return false;
-    ++count_;
-    used_size_ += excess;
-    return true;
-  }
-
-  void release_reservation(size_t size) {
-    const std::lock_guard lock(mutex_);
-    --count_;
-    used_size_ -= get_excess(size);
-  }
+  bool reserve_memory(size_t size);
+  void release_reservation(size_t size);
 
  private:
-  size_t get_excess(size_t size) const { return size - std::min(size, own_size_); }
+  struct Request {
+    size_t shared_size = 0;
+    bool is_granted = false;
+    std::condition_variable granted;
+  };
 
-  const size_t max_count_;
-  const size_t own_size_;
-  const size_t shared_size_;
+  size_t get_shared_size(size_t size) const;
+  // Requires `mutex_`.
+  void grant_requests();
+
+  const ApiOptions options_;
   std::mutex mutex_;  // Guards the following fields.
+  std::list<Request*> queue_;
   size_t count_ = 0;
   size_t used_size_ = 0;
 };

@@ -34,8 +34,8 @@ class Download {
                                                             bool signaling_only, size_t writer_size = 0) {
     CallReader reader(request.backend.node.loop, request.backend.store, manifest, signaling_only);
     const size_t reserved_size = reader.get_memory_estimate() + writer_size;
-    if (!request.backend.download_budget.try_reserve(reserved_size)) {
-      return absl::UnavailableError(
+    if (!request.backend.download_budget.reserve_memory(reserved_size)) {
+      return make_busy_error(
           fmt::format("node {} is at its limit of concurrent fetches: retry, or use another node",
                       request.backend.node.name));
     }

@@ -7,6 +7,11 @@
 #include <nlohmann/json.hpp>
 
 namespace callcap {
+namespace {
+
+constexpr const char* kBusyHeader = "Callcap-Busy";
+
+}  // namespace
 
 std::string HttpRequest::get_parameter(const std::string& name) const {
   const auto parameter = parameters.find(name);
@@ -59,8 +64,15 @@ HttpResponse make_error_response(const Status& error) {
       HttpResponse response =
           make_json_response({{"state", "unavailable"}, {"message", get_message(error)}}, 503);
       response.headers["Retry-After"] = "1";
+      if (error.GetPayload(kBusyHeader)) response.headers[kBusyHeader] = "true";
       return response;
   }
+}
+
+Status make_busy_error(std::string_view message) {
+  Status error = absl::UnavailableError(std::string(message));
+  error.SetPayload(kBusyHeader, {});
+  return error;
 }
 
 Status to_unavailable(const Status& status) {

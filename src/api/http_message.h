@@ -50,6 +50,9 @@ nlohmann::ordered_json make_page_json(const char* name, const nlohmann::ordered_
 // gives 503 with the state "unavailable".
 HttpResponse make_error_response(const Status& error);
 
+// An error whose response has the header Callcap-Busy, on which a client repeats its request.
+Status make_busy_error(std::string_view message);
+
 // Returns `status` with the code Unavailable, unless it is OK. Keeps an error of the store, such as a missing
 // file, from reading as an answer about the request.
 Status to_unavailable(const Status& status);

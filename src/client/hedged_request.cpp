@@ -16,6 +16,9 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
+constexpr std::chrono::seconds kBusyRetryDelay{1};
+constexpr std::chrono::minutes kBusyTimeout{1};
+
 struct BodyPrefix {
   size_t size = 0;
   uint32_t checksum = 0;
@@ -42,11 +45,15 @@ class AttemptGroup {
     std::unique_lock lock(mutex_);
     // A node disconnects a client whose output is blocked for long, so a download that has advanced is
     // repeated.
-    size_t previous_size = 0;
-    do {
-      previous_size = delivered_.size;
+    const Clock::time_point busy_deadline = Clock::now() + kBusyTimeout;
+    while (true) {
+      const size_t previous_size = delivered_.size;
       try_each_node(urls, std::exchange(connection, nullptr), lock);
-    } while (!result_ && delivered_.size > previous_size);
+      if (result_) break;
+      if (delivered_.size > previous_size) continue;
+      if (!std::exchange(has_busy_node_, false) || Clock::now() >= busy_deadline) break;
+      changed_.wait_for(lock, kBusyRetryDelay, [this] { return result_.has_value(); });
+    }
     connection = answering_connection_;
     for (const auto& other : connections_) {
       if (other != connection) other->cancel_requests();
@@ -131,6 +138,7 @@ class AttemptGroup {
                                           : get_message(status)));
     } else if (response.status >= 500) {
       failures_.push_back(response.url);
+      has_busy_node_ |= response.headers.contains("callcap-busy");
       unavailable_response_ = std::move(response);
     } else if (!result_) {
       result_ = std::move(response);
@@ -145,6 +153,7 @@ class AttemptGroup {
   std::condition_variable changed_;
   std::optional<StatusOr<ApiResponse>> result_;
   std::optional<ApiResponse> unavailable_response_;
+  bool has_busy_node_ = false;
   std::vector<std::string> failures_;
   Clock::time_point last_progress_time_;
   std::string revision_;

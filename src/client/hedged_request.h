@@ -16,8 +16,9 @@ struct HedgedRequest {
 };
 
 // Sends `request` to options.urls in order and returns the first complete response. A 5xx response is
-// returned only if no node gives another. Any request but GET goes to only one node. `connection` is tried
-// first if it is reusable, and is replaced with the connection that gave the response, or with null.
+// returned only if no node gives another, and a busy node is tried for a minute. Any request but GET goes to
+// only one node. `connection` is tried first if it is reusable, and is replaced with the connection that gave
+// the response, or with null.
 StatusOr<ApiResponse> send_hedged_request(const ClientOptions& options, const HedgedRequest& request,
                                           std::shared_ptr<ApiConnection>& connection);
 

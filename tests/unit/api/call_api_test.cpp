@@ -289,8 +289,43 @@ TEST_F(ApiTest, ClientSkipsANodeThatAcceptsConnectionsButNeverAnswers) {
   EXPECT_EQ(client.send_request("DELETE", "/v1/calls/call1").value().status, 200);
 }
 
+TEST_F(ApiTest, TwoHundredParallelDownloadsWaitForOneSlot) {
+  options.max_download_count = 1;
+  options.download_queue_timeout = kMinute;
+  restart_server();
+  const std::string expected = add_call(TestCall());
+  std::vector<std::future<httplib::Result>> downloads(200);
+  for (auto& download : downloads) {
+    download = std::async(std::launch::async, [&] {
+      httplib::Client client = make_httplib_client();
+      client.set_read_timeout(std::chrono::minutes(1));
+      return client.Get("/v1/calls/call1/pcapng");
+    });
+  }
+  for (auto& download : downloads) {
+    const httplib::Result result = download.get();
+    EXPECT_TRUE(result && result->body == expected);
+  }
+}
+
+TEST_F(ApiTest, ClientRepeatsADownloadThatFoundTheQueueFull) {
+  options.max_download_count = 1;
+  options.max_queued_download_count = 0;
+  restart_server();
+  const std::string expected = add_call(TestCall());
+  run_on_loop([&] { store.blocks_to_stall_once = {0}; });
+  auto first_download = std::async(std::launch::async, [&] { return download_dump(make_client()); });
+  store.is_stalled.wait(false);
+  auto second_download = std::async(std::launch::async, [&] { return download_dump(make_client()); });
+  EXPECT_EQ(second_download.wait_for(std::chrono::milliseconds(500)), std::future_status::timeout);
+  store.is_stalled = false;
+  EXPECT_TRUE(first_download.get().value() == expected);
+  EXPECT_TRUE(second_download.get().value() == expected);
+}
+
 TEST_F(ApiTest, RefusesDownloadsAboveTheLimitAndBoundsReadAhead) {
   options.max_download_count = 1;
+  options.download_queue_timeout = 10 * kMillisecond;
   restart_server();
   TestCall call;
   for (int slice = 0; slice < 300; ++slice) call.send_packet(1, 2, slice * kSliceDuration, "INFO");
@@ -298,7 +333,9 @@ TEST_F(ApiTest, RefusesDownloadsAboveTheLimitAndBoundsReadAhead) {
   run_on_loop([&] { store.blocks_to_stall_once = {0}; });
   auto first_download = std::async(std::launch::async, [&] { return download_dump(make_client()); });
   store.is_stalled.wait(false);
-  EXPECT_THAT(request_json("/v1/calls/call1/pcapng", 503).dump(), HasSubstr("limit of concurrent fetches"));
+  const httplib::Result refusal = make_httplib_client().Get("/v1/calls/call1/pcapng");
+  EXPECT_EQ(refusal->status, 503);
+  EXPECT_THAT(refusal->body, HasSubstr("limit of concurrent fetches"));
   EXPECT_EQ(store.read_count, 256);
   store.is_stalled = false;
   EXPECT_TRUE(first_download.get().value() == expected);
@@ -306,12 +343,13 @@ TEST_F(ApiTest, RefusesDownloadsAboveTheLimitAndBoundsReadAhead) {
 
 TEST_F(ApiTest, RefusesALargeDownloadBeyondTheMemoryBudgetAndServesASmallOne) {
   options.download_memory_allowance = options.shared_download_memory_size = size_t{1} << 20;
+  options.download_queue_timeout = 10 * kMillisecond;
   restart_server();
   const std::string expected = add_call(TestCall(), kMinute);
   run_on_loop([&] { store.blocks_to_stall_once = {3}; });
   auto first_download = std::async(std::launch::async, [&] { return download_dump(make_client()); });
   store.is_stalled.wait(false);
-  EXPECT_EQ(send_request("GET", "/v1/calls/call1/pcapng").status, 503);
+  EXPECT_EQ(make_httplib_client().Get("/v1/calls/call1/pcapng")->status, 503);
   EXPECT_EQ(send_request("GET", "/v1/calls/call1/pcapng?signaling_only=true").status, 200);
   store.is_stalled = false;
   EXPECT_TRUE(first_download.get().value() == expected);
