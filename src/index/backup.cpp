@@ -7,6 +7,7 @@
 
 #include "base/file_descriptor.h"
 #include "base/hash.h"
+#include "cluster/compression.h"
 #include "fragment/byte_stream.h"
 #include "index/chunk.h"
 #include "index/index_role.h"
@@ -41,7 +42,7 @@ class PartWriter {
     RETURN_IF_ERROR(tables.scan_range(range, [&](std::string_view chunk_key, std::string_view chunk) {
       const std::string key(get_chunk_row_key(chunk_key));
       status = add_rows_before(key);
-      if (status.ok()) status = decompress_chunk(chunk, rows[key]);
+      if (status.ok()) status = decompress_chunk(chunk_key, chunk, rows[key]);
       return status.ok();
     }));
     RETURN_IF_ERROR(status);
@@ -68,7 +69,7 @@ class PartWriter {
   }
 
   Status write_part() {
-    const std::string content = compress_chunk(std::exchange(part_, {}).SerializeAsString());
+    const std::string content = compress_frame(std::exchange(part_, {}).SerializeAsString());
     size_ = 0;
     Bytes bytes;
     ByteWriter writer(bytes);
@@ -193,7 +194,7 @@ StatusOr<pb::BackupPart> read_backup_part(File& file, uint64_t& offset) {
   std::string message;
   pb::BackupPart part;
   if (compute_crc32c(content.get_view()) != checksum ||
-      !decompress_chunk(as_text(content.get_view()), message).ok() || !part.ParseFromString(message) ||
+      !decompress_frame(as_text(content.get_view()), INT32_MAX, message) || !part.ParseFromString(message) ||
       !std::ranges::all_of(part.rows(), is_valid_row_key, &pb::Row::key))
     return damage;
   offset += kPartHeaderSize + size;

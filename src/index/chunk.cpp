@@ -1,11 +1,14 @@
 #include "index/chunk.h"
 
 #include "cluster/compression.h"
+#include "index/record_codec.h"
 
 namespace callcap {
 namespace {
 
 constexpr uint64_t kMaxChunkSize = uint64_t{1} << 31;
+// The first byte of a chunk that is no zstd frame.
+constexpr char kRecordCodecMarker = 1;
 
 }  // namespace
 
@@ -29,7 +32,7 @@ pb::RowDigest get_chunk_digest(std::string_view chunk_key, std::string_view chun
   if (get_table(chunk_key) != Table::kLegs) {
     // A malformed chunk gets the digest of an empty row, which matches no chunk of a peer.
     std::string values;
-    return make_row_digest(chunk_key, decompress_chunk(chunk, values).ok() ? values : "");
+    return make_row_digest(chunk_key, decompress_chunk(chunk_key, chunk, values).ok() ? values : "");
   }
   pb::RowDigest digest;
   digest.set_key(chunk_key.data(), kLegKeySize);
@@ -37,12 +40,19 @@ pb::RowDigest get_chunk_digest(std::string_view chunk_key, std::string_view chun
   return digest;
 }
 
-std::string compress_chunk(std::string_view values) { return compress_frame(values); }
+std::string compress_chunk(std::string_view key, std::string_view values) {
+  std::string chunk(1, kRecordCodecMarker);
+  return get_table(key) == Table::kLegs && encode_records(values, chunk) ? chunk : compress_frame(values);
+}
 
-Status decompress_chunk(std::string_view chunk, std::string& values) {
-  return decompress_frame(chunk, kMaxChunkSize, values)
-             ? absl::OkStatus()
-             : absl::DataLossError("an index chunk is not a valid zstd frame");
+Status decompress_chunk(std::string_view chunk_key, std::string_view chunk, std::string& values) {
+  const size_t offset = values.size();
+  const bool is_valid =
+      chunk.starts_with(kRecordCodecMarker) && get_table(chunk_key) == Table::kLegs
+          ? decode_records(chunk.substr(1), values) && hash_text(std::string_view(values).substr(offset)) ==
+                                                           decode_key_integer(chunk_key, kLegKeySize)
+          : decompress_frame(chunk, kMaxChunkSize, values);
+  return is_valid ? absl::OkStatus() : absl::DataLossError("an index chunk is malformed");
 }
 
 }  // namespace callcap

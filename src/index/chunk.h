@@ -12,8 +12,8 @@ std::string make_chunk_key(const pb::RowDigest& digest);
 std::string_view get_chunk_row_key(std::string_view chunk_key);
 pb::RowDigest get_chunk_digest(std::string_view chunk_key, std::string_view chunk);
 
-std::string compress_chunk(std::string_view values);
+std::string compress_chunk(std::string_view key, std::string_view values);
 // Appends the values of `chunk` to `values`.
-Status decompress_chunk(std::string_view chunk, std::string& values);
+Status decompress_chunk(std::string_view chunk_key, std::string_view chunk, std::string& values);
 
 }  // namespace callcap

@@ -88,6 +88,7 @@ rocksdb::Options make_options(const std::shared_ptr<rocksdb::Cache>& block_cache
   options.prefix_extractor.reset(rocksdb::NewCappedPrefixTransform(KeyValueStore::kPrefixSize));
   options.memtable_prefix_bloom_size_ratio = 0.02;
   options.compression = rocksdb::kLZ4Compression;
+  options.bottommost_compression = rocksdb::kZSTD;
   options.level_compaction_dynamic_level_bytes = true;
   options.max_background_jobs = 4;
   // Opening a table for a query reads all its index and filter partitions, so tables stay open.

@@ -15,26 +15,12 @@ namespace {
 using WireFormat = google::protobuf::internal::WireFormatLite;
 using OutputStream = google::protobuf::io::CodedOutputStream;
 
-void append_varint(std::string& output, uint64_t value) {
-  std::array<uint8_t, 10> bytes{};
-  output.append(as_text({bytes.data(), OutputStream::WriteVarint64ToArray(value, bytes.data())}));
-}
-
 void sort_values(std::vector<std::string_view>& values) {
   // Most inputs are a canonical row followed by a few new values, or by another copy of the row.
   const auto sorted_end = std::ranges::is_sorted_until(values);
   if (!std::is_sorted(sorted_end, values.end())) std::sort(sorted_end, values.end());
   std::ranges::inplace_merge(values, sorted_end);
   values.erase(std::ranges::unique(values).begin(), values.end());
-}
-
-std::string join_values(const std::vector<std::string_view>& values) {
-  size_t size = 0;
-  for (const std::string_view value : values) size += value.size() + 2;
-  std::string joined;
-  joined.reserve(size);
-  for (const std::string_view value : values) append_value(joined, value);
-  return joined;
 }
 
 std::string merge_records(std::vector<std::string_view> values) {
@@ -170,6 +156,11 @@ void keep_first_bound(std::string& bound, const std::string& other) {
   if (!other.empty() && (bound.empty() || other < bound)) bound = other;
 }
 
+void append_varint(std::string& output, uint64_t value) {
+  std::array<uint8_t, 10> bytes{};
+  output.append(as_text({bytes.data(), OutputStream::WriteVarint64ToArray(value, bytes.data())}));
+}
+
 void append_value(std::string& values, std::string_view value) {
   append_varint(values, value.size());
   values.append(value);
@@ -199,6 +190,15 @@ std::vector<std::string_view> split_values(std::string_view values) {
   result.reserve(values.size() / kTypicalValueSize);
   while (const auto value = take_value(values)) result.push_back(*value);
   return result;
+}
+
+std::string join_values(const std::vector<std::string_view>& values) {
+  size_t size = 0;
+  for (const std::string_view value : values) size += value.size() + 2;
+  std::string joined;
+  joined.reserve(size);
+  for (const std::string_view value : values) append_value(joined, value);
+  return joined;
 }
 
 std::string merge_values(std::string_view key, std::string_view values) {

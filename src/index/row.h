@@ -51,12 +51,14 @@ std::vector<size_t> list_shards(ShardMask shards);
 // Lowers `bound` to `other`. An empty one is no bound.
 void keep_first_bound(std::string& bound, const std::string& other);
 
+void append_varint(std::string& output, uint64_t value);
 void append_value(std::string& values, std::string_view value);
 // Appends `record` without its leg, which is in the row key.
 void append_record(std::string& values, pb::Record record);
 // Removes the first value from `values`. Returns nothing at their end, or if the value is truncated.
 std::optional<std::string_view> take_value(std::string_view& values);
 std::vector<std::string_view> split_values(std::string_view values);
+std::string join_values(const std::vector<std::string_view>& values);
 // Returns the canonical form of a concatenation of values: sorted, and without duplicate or superseded
 // values.
 std::string merge_values(std::string_view key, std::string_view values);

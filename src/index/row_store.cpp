@@ -218,7 +218,7 @@ StatusOr<std::optional<RangeSet>> RowStore::salvage_rows(Timestamp now) {
       if (size >= kSalvageStepSize) return false;
       rows.push_back(make_row(std::string(key), ""));
     }
-    if (std::string values; decompress_chunk(chunk, values).ok())
+    if (std::string values; decompress_chunk(chunk_key, chunk, values).ok())
       rows.back().mutable_values()->append(values);
     size += chunk.size();
     return true;

@@ -11,7 +11,9 @@
 namespace callcap {
 namespace {
 
-constexpr std::string_view kFormatVersion = "1";
+constexpr std::string_view kFormatVersion = "2";
+// Its keys and values are valid in the present version.
+constexpr std::string_view kPreviousFormatVersion = "1";
 // Lets a call that is being read or kept at the end of its retention stay whole.
 constexpr Duration kExpiryDelay = kMinute;
 // A manifest depends on no coverage that is further from its records.
@@ -101,7 +103,7 @@ struct RowTable::Update {
 StatusOr<std::vector<std::string>> RowTable::open_table(Timestamp now) {
   const std::string version_key = make_table_prefix(Table::kMetadata) + "format_version";
   ASSIGN_OR_RETURN(const std::optional<std::string> version, store_.get_value(version_key));
-  if (!version) {
+  if (!version || *version == kPreviousFormatVersion) {
     RETURN_IF_ERROR(store_.write_batch({{Mutation::Kind::kPut, version_key, std::string(kFormatVersion)}}));
     RETURN_IF_ERROR(store_.sync_data());
   } else if (*version != kFormatVersion) {
@@ -215,7 +217,7 @@ void RowTable::erase_range(KeyRange range, Update& update) {
 void RowTable::add_chunk(const std::string& key, const std::string& values, Timestamp retention_start,
                          Update& update) const {
   const pb::RowDigest chunk = make_row_digest(key, values);
-  update.mutations.push_back({Mutation::Kind::kPut, make_chunk_key(chunk), compress_chunk(values)});
+  update.mutations.push_back({Mutation::Kind::kPut, make_chunk_key(chunk), compress_chunk(key, values)});
   *update.changes.add_digests() = chunk;
   if (retention_start < kMaxTimestamp) *update.expiries[retention_start / kMinute].add_digests() = chunk;
 }
@@ -337,7 +339,7 @@ StatusOr<std::vector<pb::Row>> RowTable::read_rows(const KeyRange& range, size_t
       rows.push_back(make_row(std::string(key), ""));
     }
     pb::Row& row = rows.back();
-    if (!row.is_oversized()) status = decompress_chunk(chunk, *row.mutable_values());
+    if (!row.is_oversized()) status = decompress_chunk(chunk_key, chunk, *row.mutable_values());
     if (row.values().size() > kMaxRowSize) {
       row.set_is_oversized(true);
       row.clear_values();

@@ -296,7 +296,8 @@ TEST_F(ClientTest, DeletionErasesBlockKeysEverywhereAndRejectsLateRecords) {
     std::string content;
     for (const std::string& key : list_keys(node, "e")) {
       ASSERT_TRUE(
-          decompress_chunk(**get_node(node).get_roles<IndexProcess>()->store.get_value(key), content).ok());
+          decompress_chunk(key, **get_node(node).get_roles<IndexProcess>()->store.get_value(key), content)
+              .ok());
     }
     for (const auto& [path, bytes] : get_node(node).get_disk().take_snapshot()) content += as_text(bytes);
     EXPECT_EQ(content.find("block key"), std::string::npos) << node;

@@ -166,7 +166,7 @@ TEST_F(RecoveryTest, NoFileHasTheRowsOfACallThatIsDeletedAfterASalvageWithLosses
   ASSERT_TRUE(open_salvage_reader(directory / "index1")
                   .value()
                   ->read_entries([&](std::string_view chunk_key, std::string_view chunk) {
-                    if (chunk_key.starts_with(key)) decompress_chunk(chunk, values).IgnoreError();
+                    if (chunk_key.starts_with(key)) decompress_chunk(chunk_key, chunk, values).IgnoreError();
                     return true;
                   })
                   .ok());

@@ -1,10 +1,12 @@
 #include <gmock/gmock.h>
+#include <rocksdb/sst_file_reader.h>
 #include <sys/resource.h>
 
 #include <csignal>
 
 #include "base/files.h"
 #include "index/call_evaluation.h"
+#include "index/chunk.h"
 #include "index/index_role.h"
 #include "index/row_store.h"
 #include "index/search_table.h"
@@ -58,10 +60,27 @@ class StorageTest : public testing::Test {
     return rows->search_calls(request, {}, rows->get_unsealed_legs().find_positions(request), kNow).value();
   }
 
+  // Returns the uncompressed keys, values and chunks.
+  static std::string read_table_file(const std::filesystem::path& path) {
+    rocksdb::SstFileReader reader{rocksdb::Options()};
+    EXPECT_TRUE(reader.Open(path).ok());
+    const std::unique_ptr<rocksdb::Iterator> entry(reader.NewIterator({}));
+    std::string content;
+    for (entry->SeekToFirst(); entry->Valid(); entry->Next()) {
+      const std::string key = entry->key().ToString();
+      content += key + entry->value().ToString();
+      if (get_table(key) != Table::kLegs) continue;
+      EXPECT_EQ(decompress_chunk(key, entry->value().ToStringView(), content), absl::OkStatus());
+    }
+    return content;
+  }
+
   bool contains_text_on_disk(std::string_view text) const {
     return std::ranges::any_of(
         std::filesystem::recursive_directory_iterator(directory.get_path()), [&](const auto& file) {
-          return file.is_regular_file() && read_text_file(file).value_or("").find(text) != std::string::npos;
+          std::string content = file.is_regular_file() ? read_text_file(file).value_or("") : "";
+          if (file.path().extension() == ".sst") content += read_table_file(file.path());
+          return content.find(text) != std::string::npos;
         });
   }
 
@@ -106,6 +125,21 @@ TEST_F(StorageTest, OpensTheSampleOfFormatVersion1) {
   EXPECT_EQ(search_calls({.to_number = "15550100002"}).positions_size(), 2);
   const std::string entry = read_table(Table::kCatalog).rows.at(make_catalog_key("key")).values;
   EXPECT_EQ(parse_message<pb::CatalogValue>(split_values(entry).at(0)).value(), "value");
+}
+
+TEST_F(StorageTest, RowOfVersion1TakesALateRecordAndIsThenMarkedForEarlierReleasesToRefuse) {
+  std::filesystem::copy("tests/data/index-v1", directory / "index", std::filesystem::copy_options::recursive);
+  ASSERT_TRUE(open_store().ok());
+  const TestLeg leg{.call_id = "stored", .start = kCallStart};
+  const pb::Record late_record = leg.make_fragment("late", leg.start);
+  const std::string key = make_leg_key(leg.get_id());
+  const std::string expected =
+      merge_values(key, rows->read_row(key).value().values() + make_record_row(late_record).values());
+  write_records({late_record}, kNow);
+  ASSERT_TRUE(rows->flush_due_rows(kNow + kHour).ok());
+  ASSERT_EQ(rows->get_buffered_size(), 0u);
+  EXPECT_EQ(rows->read_row(key).value().values(), expected);
+  EXPECT_EQ(store->get_value("nformat_version").value(), "2");
 }
 
 TEST_F(StorageTest, RefusesAnUnknownFormatVersion) {

@@ -1,0 +1,113 @@
+#include "index/chunk.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "base/files.h"
+#include "cluster/compression.h"
+#include "index/record_codec.h"
+
+namespace callcap {
+namespace {
+
+struct SampleChunk {
+  std::string key;
+  std::string chunk;
+  std::string values;
+};
+
+// The file is a value list in which each chunk follows its key. The key has the digest of the chunk's values.
+std::vector<SampleChunk> read_sample_chunks() {
+  const std::string content = read_text_file("tests/data/index_chunks_v2.bin").value();
+  const std::vector<std::string_view> parts = split_values(content);
+  std::vector<SampleChunk> samples;
+  for (size_t index = 0; index < parts.size(); index += 2) {
+    SampleChunk& sample =
+        samples.emplace_back(SampleChunk{std::string(parts[index]), std::string(parts[index + 1])});
+    EXPECT_EQ(decompress_chunk(sample.key, sample.chunk, sample.values), absl::OkStatus());
+  }
+  return samples;
+}
+
+// Returns the size of the chunk.
+size_t check_round_trip(const std::string& values) {
+  const std::string key = make_chunk_key(make_row_digest(make_leg_key({1, 2}), values));
+  const std::string chunk = compress_chunk(key, values);
+  std::string restored = "earlier values";
+  EXPECT_EQ(decompress_chunk(key, chunk, restored), absl::OkStatus());
+  EXPECT_TRUE(restored == "earlier values" + values);
+  return chunk.size();
+}
+
+TEST(ChunkTest, ReadsTheSampleOfFormatVersion2) {
+  const std::vector<SampleChunk> samples = read_sample_chunks();
+  EXPECT_EQ(samples.size(), 60u);
+  for (const SampleChunk& sample : samples)
+    EXPECT_EQ(make_chunk_key(make_row_digest(get_chunk_row_key(sample.key), sample.values)), sample.key);
+}
+
+TEST(ChunkTest, LegRowsTakeLessThanHalfOfTheirSizeWithZstd) {
+  size_t size = 0;
+  size_t zstd_size = 0;
+  for (const SampleChunk& sample : read_sample_chunks()) {
+    size += check_round_trip(sample.values);
+    zstd_size += compress_frame(sample.values).size();
+  }
+  EXPECT_LT(2 * size, zstd_size);
+}
+
+TEST(ChunkTest, RestoresRecordsWithUnknownFieldsAndMalformedBytes) {
+  std::mt19937 random(1);
+  for (const SampleChunk& sample : read_sample_chunks()) {
+    for (int round = 0; round < 20; ++round) {
+      const std::vector<std::string_view> views = split_values(sample.values);
+      std::vector<std::string> records(views.begin(), views.end());
+      for (int change = 0; change <= round % 3; ++change) {
+        std::string& record = records[random() % records.size()];
+        record[random() % record.size()] = static_cast<char>(random());
+      }
+      if (round != 0) std::ranges::sort(records);
+      check_round_trip(join_values({records.begin(), records.end()}));
+    }
+  }
+}
+
+TEST(ChunkTest, RestoresExtremeValues) {
+  std::string values;
+  for (int shift = 0; shift < 64; ++shift) {
+    for (const uint64_t value : {uint64_t{1} << shift, ~uint64_t{0} << shift, (uint64_t{1} << shift) - 1}) {
+      pb::Record record;
+      record.set_time(static_cast<int64_t>(value));
+      record.set_node(std::string(value % 300, 'n'));
+      pb::FragmentRecord& fragment = *record.mutable_fragment();
+      fragment.set_slice(static_cast<int64_t>(~value));
+      fragment.set_last_media_offset(static_cast<uint32_t>(value));
+      fragment.add_resolved_gap_keys(value);
+      pb::BlockLocation* location = fragment.mutable_location();
+      for (int depth = 0; depth < shift / 4; ++depth) location = location->mutable_successor();
+      location->set_stripe_offset(value);
+      append_record(values, record);
+    }
+  }
+  append_value(values, "");
+  values = merge_values(make_leg_key({}), values);
+  EXPECT_TRUE(list_coded_fields(values));
+  check_round_trip(values);
+  check_round_trip("");
+  check_round_trip(values + "\x05trun");
+  check_round_trip(join_values({std::string(size_t{2} << 20, 'x')}));
+}
+
+TEST(ChunkTest, DamagedChunkGivesDataLossAndNeverOtherValues) {
+  std::mt19937 random(1);
+  for (SampleChunk& sample : read_sample_chunks()) {
+    std::string values;
+    EXPECT_TRUE(absl::IsDataLoss(decompress_chunk(sample.key, sample.chunk.substr(0, 20), values)));
+    sample.chunk[random() % (sample.chunk.size() - 1)] ^= 0x10;
+    EXPECT_TRUE(absl::IsDataLoss(decompress_chunk(sample.key, sample.chunk, values)));
+  }
+}
+
+}  // namespace
+}  // namespace callcap
