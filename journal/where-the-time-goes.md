@@ -7,7 +7,7 @@ A rehearsal on 20 machines checks the scripts.
 ## Method
 
 `bench/fleet/400_machines.json` for 300 s: 67,000 concurrent calls, 1,830 new calls/s, Zipf load, clocks 80 ms apart. 12 index nodes, and 24 proxies, 247 relays and 117 gateways that also store, on 400 virtual machines
-of 2 to 8 cores. They were joined by user-space tunnels with a round trip of at least 2 ms, their cores differed in speed by a factor of 2, and the host took up to a whole core from some. Generator and tunnel used seven times
+of 2 to 8 cores. They were joined by user-space tunnels with a round trip of at least 2 ms, their cores differed in speed by a factor of 2, and the host took up to a whole core from some. Generator and tunnel used five times
 callcap's CPU on the same machines. `bench.fleet profile` read each node's scheduler statistics, disk and counters from 100 to 130 s, and sampled its phases every 100 ms for four whole slices. Five clients fetched random calls.
 From 215 to 252 s, eight machines (2%) were destroyed: the busiest relay, three more relays, an index node, a proxy and two gateways.
 
@@ -46,7 +46,7 @@ From 215 to 252 s, eight machines (2%) were destroyed: the busiest relay, three 
 
 **Why the last were last.** They waited for others. A machine's publication time has no correlation with its load (0.05), its stolen time (0.04), its disk (0.05) or its core's speed (0.13), but follows its role: the median is 6.0 s for relays,
 6.6 s for proxies and 6.7 s for gateways. A relay encodes its own calls. A gateway or proxy sends fragments to a hundred encoders or more, and publishes when the slowest has synced its stripe.
-The last to build blocks were busy relays, and one whose host took a core. The slowest fetches were of ordinary calls (28 s): they waited at the index, whose one thread also seals.
+The last to build blocks were busy relays, and one whose host took a core. The slowest fetches were of ordinary calls (28 s): they waited at the index, probably behind its sealer.
 
 **What it says.** Time to the dump is coordination: of the 47 s, under 1 s is work, and the rest is the 37 s tail, the slice and fixed waits. CPU is fixed cost: over the 247 relays, a line through CPU and load
 gives 49 ms/s per machine plus 880 ns per observation, so half of a relay's CPU does not depend on its own traffic. Part of that is its work as a store node for the others. The fleet made 66,700 requests/s and 89 TLS handshakes/s.
