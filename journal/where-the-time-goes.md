@@ -48,8 +48,8 @@ From 215 to 252 s, eight machines (2%) were destroyed: the busiest relay, three 
 6.6 s for proxies and 6.7 s for gateways. A relay encodes its own calls. A gateway or proxy sends fragments to a hundred encoders or more, and publishes when the slowest has synced its stripe.
 The last to build blocks were busy relays, and one whose host took a core. The slowest fetches were of ordinary calls (28 s): they waited at the index, probably behind its sealer.
 
-**What it says.** Time to the dump is coordination: of the 47 s, under 1 s is work, and the rest is the 37 s tail, the slice and fixed waits. CPU is fixed cost: over the 247 relays, a line through CPU and load
-gives 49 ms/s per machine plus 880 ns per observation, so half of a relay's CPU does not depend on its own traffic. Part of that is its work as a store node for the others. The fleet made 66,700 requests/s and 89 TLS handshakes/s.
+**What it says.** Time to the dump is coordination: of the 47 s, under 1 s is work, and the rest is the 37 s tail, the slice and fixed waits. CPU follows requests: the fleet made 66,700 per second, about 40 per call.
+A line through the relays' CPU and load gives 49 ms/s per machine, which I first took for a fixed cost. With requests, mirrored bytes and chunks as further terms, 8 ms/s remain: a busy relay only looks cheap because it leaves the encoding to others.
 At 437,000 observations per CPU-second, this code is slower than that of [the earlier run](fleet-test.md#the-second-run), 591,000, although on other hosts.
 
 **Checks.** No call was shed and no packet dropped. Of 4,000 sampled calls that ended before 200 s, 3,999 were exact. One had six timestamps 97 ms early on one gateway, against a tolerance of 90 ms.
