@@ -1,18 +1,15 @@
 """Runs local clusters of several sizes with the same load per node, and prints the cost of a node."""
 
 import argparse
-import ctypes
 import json
 import secrets
 from pathlib import Path
 
-from bench.scale.loopback_cluster import ADDRESS, SCALE_NODE
+from bench.scale.loopback_cluster import enter_new_network_namespace
 from bench.scale.measurement import Workload, measure_cluster
 from tools.harness.cluster import JsonObject, add_layout_option
-from tools.harness.processes import HarnessError, run_command
 from tools.harness.program import run_program
 
-CLONE_NEWNET = 0x40000000
 # Each has a label, a key and a factor.
 NODE_ROWS = (
     ("CPU, ms/s", "process_cpu_seconds_per_second", 1e3),
@@ -54,17 +51,8 @@ def print_table(results: dict[int, JsonObject]) -> None:
             print(f"{f'{group}: {label}':36}{values}")
 
 
-def enter_new_network_namespace() -> None:
-    if ctypes.CDLL(None).unshare(CLONE_NEWNET) != 0:
-        raise HarnessError("cannot create a network namespace")
-    run_command("ip", "link", "set", "dev", "lo", "up")
-    run_command("ip", "address", "add", ADDRESS, "dev", "lo")
-
-
 def main() -> None:
     arguments = parse_arguments()
-    if not SCALE_NODE.exists():
-        raise HarnessError(f"{SCALE_NODE} does not exist: run `ninja -C build scale_node`")
     enter_new_network_namespace()
     workload = Workload(
         arguments.calls_per_node,

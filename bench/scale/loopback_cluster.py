@@ -1,10 +1,11 @@
 """A cluster of scale_node processes that share one address, in the network namespace of this process."""
 
 import contextlib
+import ctypes
 import json
 import shutil
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from subprocess import Popen
 
@@ -18,7 +19,6 @@ from tools.harness.processes import (
     start_command,
     wait_until,
 )
-from tools.harness.traffic import get_topology
 
 SCALE_NODE = BUILD_DIRECTORY / "scale_node"
 ADDRESS = "198.19.0.1"
@@ -27,8 +27,7 @@ API_ENDPOINT = f"{ADDRESS}:7443"
 FIRST_RPC_PORT = 10_000
 SPEECH_DIRECTORY = Path("/usr/share/asterisk/sounds")
 AUTOGROUP_SCRIPT = 'nice > /proc/self/autogroup; exec "$@"'
-# etcd and each index node do the work of dozens of sniffers.
-SNIFFER_NICENESS = 11
+CLONE_NEWNET = 0x40000000
 
 
 class LoopbackCluster:
@@ -88,13 +87,16 @@ class LoopbackCluster:
             niceness=niceness,
         )
 
-    def get_nodes(self) -> list[JsonObject]:
-        """Returns the nodes of `callcap status`, or none if the command fails."""
-        environment = {
+    def get_client_environment(self) -> dict[str, str]:
+        return {
             "CALLCAP_URL": f"https://{API_ENDPOINT}",
             "CALLCAP_TOKEN": (self._credentials / "admin.token").read_text().strip(),
             "CALLCAP_CA_FILE": f"{self._credentials}/ca.pem",
         }
+
+    def get_nodes(self) -> list[JsonObject]:
+        """Returns the nodes of `callcap status`, or none if the command fails."""
+        environment = self.get_client_environment()
         result = run_command(CALLCAP, "status", "--json", exit_codes=(0, 1), environment=environment)
         nodes: list[JsonObject] = json.loads(result.stdout or "{}").get("nodes", [])
         return nodes
@@ -120,6 +122,13 @@ class LoopbackCluster:
         return start_seconds
 
 
+def enter_new_network_namespace() -> None:
+    if ctypes.CDLL(None).unshare(CLONE_NEWNET) != 0:
+        raise HarnessError("cannot create a network namespace")
+    run_command("ip", "link", "set", "dev", "lo", "up")
+    run_command("ip", "address", "add", ADDRESS, "dev", "lo")
+
+
 def copy_speech_sample(directory: Path) -> str:
     """Returns a speech directory with one prompt per speaker, because every node loads its own copy."""
     for prompt in SPEECH_DIRECTORY.glob("*/agent-pass.wav"):
@@ -130,10 +139,16 @@ def copy_speech_sample(directory: Path) -> str:
 
 @contextlib.contextmanager
 def start_loopback_cluster(
-    directory: Path, log_directory: Path, scenario: JsonObject, index_count: int, store_count: int
+    directory: Path,
+    log_directory: Path,
+    scenario: JsonObject,
+    index_count: int,
+    store_count: int,
+    options_by_sniffer: Mapping[str, Sequence[str]],
+    sniffer_niceness: int = 0,
 ) -> Iterator[LoopbackCluster]:
-    """If `store_count` is 0, the sniffers have the store role."""
-    scenario = {**scenario, "speech_directory": copy_speech_sample(directory / "speech")}
+    if not SCALE_NODE.exists():
+        raise HarnessError(f"{SCALE_NODE} does not exist: run `ninja -C build scale_node`")
     with contextlib.ExitStack() as stack:
         cluster = LoopbackCluster(directory, log_directory, stack)
         try:
@@ -144,9 +159,8 @@ def start_loopback_cluster(
             wait_until(cluster.is_ready, "the index nodes are ready")
             for number in range(1, store_count + 1):
                 cluster.start_node(f"store{number}", scenario, "--roles=store")
-            for node in get_topology(scenario)["nodes"]:
-                options = ("--roles=sniffer" if store_count else "--roles=sniffer,store", "--interface=lo")
-                cluster.start_node(node["name"], scenario, *options, niceness=SNIFFER_NICENESS)
+            for name, options in options_by_sniffer.items():
+                cluster.start_node(name, scenario, "--interface=lo", *options, niceness=sniffer_niceness)
             wait_until(cluster.is_ready, "all nodes are ready", timeout_seconds=600)
             yield cluster
         finally:

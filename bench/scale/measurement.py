@@ -6,10 +6,11 @@ from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
 
-from bench.scale.loopback_cluster import LoopbackCluster, start_loopback_cluster
+from bench.scale.loopback_cluster import LoopbackCluster, copy_speech_sample, start_loopback_cluster
 from tools.harness.cluster import JsonObject
 from tools.harness.processes import HarnessError, get_cpu_seconds
 from tools.harness.program import report_progress
+from tools.harness.traffic import get_topology
 
 # The shares of the roles in a fleet of 400 machines. The other nodes are relays.
 INDEX_SHARE = 9 / 400
@@ -18,6 +19,8 @@ PROXY_SHARE = 24 / 400
 GATEWAY_SHARE = 120 / 400
 RAMP_SECONDS = 30
 STATUS_ATTEMPT_COUNT = 3
+# etcd and each index node do the work of dozens of sniffers.
+SNIFFER_NICENESS = 11
 
 
 @dataclass(frozen=True)
@@ -110,8 +113,15 @@ def measure_cluster(node_count: int, workload: Workload, log_directory: Path | N
     scenario = build_scenario(node_count, workload)
     service_counts = count_index_nodes(node_count), count_store_nodes(node_count, workload)
     report_progress(f"Starting {node_count} nodes")
+    roles = "--roles=sniffer,store" if workload.is_combined else "--roles=sniffer"
+    sniffers = [node["name"] for node in get_topology(scenario)["nodes"]]
     with tempfile.TemporaryDirectory(prefix="callcap-") as name, start_loopback_cluster(
-        Path(name), log_directory or Path(name), scenario, *service_counts
+        Path(name),
+        log_directory or Path(name),
+        {**scenario, "speech_directory": copy_speech_sample(Path(name) / "speech")},
+        *service_counts,
+        {name: (roles, f"--scenario-nodes={name}") for name in sniffers},
+        SNIFFER_NICENESS,
     ) as cluster:
         report_progress(f"Playing {scenario['concurrent_calls']} concurrent calls")
         warmup_end = cluster.start_traffic() + workload.warmup_seconds

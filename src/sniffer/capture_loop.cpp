@@ -114,6 +114,7 @@ Task<> CaptureLoop::run_capture() {
     load_.ring_fill = result.ring_fill;
     load_.has_backlog = result.next_poll_time == input.now;
     load_.moved_size = result.moved_size;
+    read_pauses_.add_value(input.now, result.read_pause);
     spill_polls(std::move(result.unspilled_polls));
     table_overflows_.add_events(
         load_.time, result.statistics.signaling_overflow_count - statistics_.signaling_overflow_count);
@@ -412,6 +413,8 @@ void CaptureLoop::report_metrics(pb::NodeStatus& status) const {
   add("checkpoint_bytes", "Size of the call state in the latest checkpoint.", checkpoint_size_);
   add("checkpoint_seconds", "Time for which the latest checkpoint stopped the engine.",
       to_seconds(checkpoint_duration_));
+  add("read_pause_seconds", "Longest time in the last minute in which the engine read no ring.",
+      to_seconds(read_pauses_.get_maximum()));
   add("log_backlog_bytes", "Capture log bytes that wait for the local disk.", log_.get_backlog_size());
   add("log_written_bytes_total", "Bytes appended to the capture log.", written_size_);
   add("publish_lag_seconds", "Age of the end of the coverage that the index has acknowledged.",

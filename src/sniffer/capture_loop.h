@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/recent_maximum.h"
 #include "cluster/alerts.h"
 #include "sniffer/directory_channel.h"
 #include "sniffer/live_capture.h"
@@ -29,6 +30,8 @@ class CaptureLoop {
   void report_status(pb::NodeStatus& status) const;
 
  private:
+  static constexpr Duration kReadPauseWindow = 10*kSecond;
+
   struct BatchWrites {
     Future<Status> local;
     Future<bool> mirror;
@@ -95,6 +98,7 @@ class CaptureLoop {
   DiskSpace disk_space_;
   EngineStatistics statistics_;
   RecentEvents table_overflows_;
+  RecentMaximum read_pauses_{kReadPauseWindow};
   Timestamp checkpoint_time_ = context_.loop.get_monotonic_time();  // When the latest one was saved.
   Duration checkpoint_duration_ = 0;
   uint64_t checkpoint_size_ = 0;

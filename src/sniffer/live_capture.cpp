@@ -46,6 +46,7 @@ CaptureResult LiveCapture::poll_source(const CaptureInput& input) {
   const bool is_buffered = drain_ || are_rings_filling_;
   if (is_buffered) move_packets(input.now);
   const Timestamp until = std::min(now, get_poll_limit(time_, read_interval_));
+  record_read();
   PollResult poll = is_buffered ? read_drained_poll(slice_end) : read_source(until);
 
   first_poll_time_ = std::min(first_poll_time_, input.now);
@@ -65,6 +66,7 @@ CaptureResult LiveCapture::poll_source(const CaptureInput& input) {
                        .ring_fill = poll.ring_fill,
                        .dropped_packet_count = poll.dropped_packet_count,
                        .was_hook_inactive = was_hook_inactive || poll.lacks_interface,
+                       .read_pause = std::exchange(read_pause_, 0),
                        .statistics = engine_.get_engine().get_statistics(),
                        .peer_updates = std::move(output.peer_updates)};
   if (is_buffered) {
@@ -177,6 +179,7 @@ void LiveCapture::finish_poll(const PollResult& poll, Timestamp until) {
 }
 
 void LiveCapture::add_observations(std::span<Observation> observations) {
+  record_read();
   while (!observations.empty() && observations.front().time < start_time_)
     observations = observations.subspan(1);
   const std::vector<CaptureInterface>& interfaces = source_.get_interfaces();
@@ -190,6 +193,11 @@ void LiveCapture::add_observations(std::span<Observation> observations) {
   }
   engine_.get_engine().add_observations(observations);
   observation_count_ += observations.size();
+}
+
+void LiveCapture::record_read() {
+  const Timestamp now = clock_.get_time();
+  read_pause_ = std::max(read_pause_, now - std::exchange(last_read_time_, now));
 }
 
 // A decrease is spread over several batches. Packet times advance at half the rate until it is absorbed,

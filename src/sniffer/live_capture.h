@@ -52,6 +52,8 @@ struct CaptureResult {
   bool was_hook_inactive = false;  // In the time of this poll, and after the start of the process.
   bool may_have_calls = false;     // In progress, or with a window that has not ended.
   Duration busy_time = 0;          // Set by the caller.
+  // The longest time without a read of packets, from the previous poll to the end of this one's reads.
+  Duration read_pause = 0;
   EngineStatistics statistics;
   std::vector<AddressedPeerUpdate> peer_updates;
   std::optional<CapturedBatch> batch;
@@ -88,6 +90,7 @@ class LiveCapture {
   PollResult read_drained_poll(Timestamp slice_end);
   void finish_poll(const PollResult& poll, Timestamp until);
   void add_observations(std::span<Observation> observations);
+  void record_read();
   void update_offset();
   CapturedBatch finish_batch(std::string ring_position);
 
@@ -111,6 +114,8 @@ class LiveCapture {
   Timestamp previous_poll_start_ = time_;
   std::string batch_position_;      // Of the latest batch.
   bool are_rings_filling_ = false;  // At the end of the latest batch, which was read from the source.
+  Timestamp last_read_time_ = kMaxTimestamp;  // Of `clock_`.
+  Duration read_pause_ = 0;
   // Of the current batch.
   size_t observation_count_ = 0;
   size_t peer_update_count_ = 0;
