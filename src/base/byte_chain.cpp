@@ -17,4 +17,10 @@ SharedBytes ByteChain::concatenate_pieces() const {
   return buffer.share_prefix(size_);
 }
 
+size_t sum_sizes(std::span<const SharedBytes> pieces) {
+  size_t size = 0;
+  for (const SharedBytes& piece : pieces) size += piece.size();
+  return size;
+}
+
 }  // namespace callcap

@@ -12,9 +12,6 @@ namespace {
 
 using log_format::ControlType;
 
-constexpr size_t kCheckpointHeaderSize = 8;
-constexpr size_t kCheckpointBytesPerStream = 1024;  // An estimate.
-
 struct Admission {
   double level = 0;
   uint64_t call_limit = 0;
@@ -87,14 +84,6 @@ class Engine::Implementation : public EngineCore {
   }
 
   void release_replayed_batches() { replayer_.start_slice(); }
-
-  // Reuses the previous checkpoint's memory, because page faults can take longer than the serialization.
-  std::shared_ptr<Bytes> acquire_checkpoint_buffer() {
-    if (checkpoint_buffer_.use_count() != 1 ||
-        checkpoint_buffer_->size() < checkpoint_buffer_->capacity() / 16)
-      checkpoint_buffer_ = std::make_shared<Bytes>();
-    return checkpoint_buffer_;
-  }
 
  private:
   Status replay_observations(std::span<const Observation> observations) {
@@ -206,7 +195,6 @@ class Engine::Implementation : public EngineCore {
 
   LogReplayer replayer_;
   bool has_replayed_ = false;  // Since the last live observation.
-  std::shared_ptr<Bytes> checkpoint_buffer_;
 };
 
 Engine::Engine(EngineOptions options, const std::shared_ptr<const Topology>& topology)
@@ -296,22 +284,24 @@ std::vector<SharedBytes> Engine::take_log_batch() { return implementation_->get_
 
 Status Engine::replay_log_batch(const SharedBytes& batch) { return implementation_->replay_batch(batch); }
 
-SharedBytes Engine::save_checkpoint() const {
+DeferredBytes Engine::take_snapshot() const {
   CALLCAP_CHECK(implementation_->get_log().get_track_count() == 0);
   Bytes options;
-  ArchiveWriter archive(options);
-  serialize_options(archive, implementation_->get_options());
-  const std::shared_ptr<Bytes> buffer = implementation_->acquire_checkpoint_buffer();
-  Bytes& checkpoint = *buffer;
-  checkpoint.resize(kCheckpointHeaderSize);
-  const size_t estimated_size = kCheckpointBytesPerStream * get_statistics().active_stream_count;
-  // Unused capacity takes no memory, and saves page faults while the load grows.
-  if (checkpoint.capacity() < estimated_size) checkpoint.reserve(4 * estimated_size);
-  ByteWriter(checkpoint).write_sized_bytes(options);
-  implementation_->save_state(checkpoint);
-  store_unaligned(&checkpoint[0], kCaptureLogVersion);
-  store_unaligned(&checkpoint[4], compute_crc32c(ByteView(checkpoint).subspan(kCheckpointHeaderSize)));
-  return {buffer, checkpoint};
+  ByteWriter(options).write_sized_bytes([&] {
+    ArchiveWriter archive(options);
+    serialize_options(archive, implementation_->get_options());
+  });
+  return [options = SharedBytes(std::move(options)), save_state = implementation_->take_snapshot()]() mutable {
+    const ByteChain state = save_state();
+    uint32_t checksum = compute_crc32c(options.get_view());
+    for (const SharedBytes& piece : state.get_pieces()) checksum = compute_crc32c(piece.get_view(), checksum);
+    Bytes header;
+    ByteWriter(header).write_fixed(std::array{kCaptureLogVersion, checksum});
+    ByteChain checkpoint = SharedBytes(std::move(header));
+    checkpoint.append_piece(options);
+    checkpoint.append_chain(state);
+    return checkpoint;
+  };
 }
 
 StatusOr<std::unique_ptr<Engine>> Engine::restore_checkpoint(std::string_view checkpoint) {

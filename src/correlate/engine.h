@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/byte_chain.h"
 #include "base/media_filter.h"
 #include "base/packet_source.h"
 #include "base/table_use.h"
@@ -133,7 +134,9 @@ class Engine {
   // Serializes the options, the topology and all state except the buffered packets that have an owner. Call
   // it directly after advance_time(start of a slice) and take_log_batch. The restored engine emits that slice
   // and all later ones in full.
-  SharedBytes save_checkpoint() const;
+  SharedBytes save_checkpoint() const { return take_snapshot()().concatenate_pieces(); }
+  // Does the part of save_checkpoint that reads the engine. The engine can take input during the rest.
+  DeferredBytes take_snapshot() const;
   static StatusOr<std::unique_ptr<Engine>> restore_checkpoint(std::string_view checkpoint);
 
  private:

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <future>
+
 #include "base/directory_name.h"
 #include "correlate/bridge_search.h"
 #include "correlate/inherited_media.h"
@@ -35,6 +37,8 @@ constexpr size_t kMaxDiscardedEndpointCount = 64;
 constexpr size_t kAdmissionPercent = 95;
 // Of the undecided packets in a checkpoint, which the mirror must acknowledge within one write timeout.
 constexpr size_t kMaxSavedPacketSize = size_t{64} << 20;
+// With more streams, the parts of a snapshot take longer than the start of a thread for each.
+constexpr size_t kMinStreamCountForThreads = 1000;
 
 Timestamp get_next_tick(Timestamp time) { return (time / kTickInterval + 1) * kTickInterval; }
 
@@ -602,11 +606,27 @@ EngineStatistics EngineCore::get_statistics() const {
   return statistics;
 }
 
-void EngineCore::save_state(Bytes& output) const {
-  ArchiveWriter archive(output);
+DeferredBytes EngineCore::take_snapshot() const {
+  const bool is_large = state_.streams.get_stream_count() > kMinStreamCountForThreads;
+  const std::launch policy = is_large ? std::launch::async : std::launch::deferred;
   const size_t byte_limit = std::min(kMaxSavedPacketSize, state_.options.memory_limit / 32);
-  archive(*this, recorder_.save_state(), cutter_.save_packets(state_.now, byte_limit));
-  ByteWriter(output).write_sized_bytes([&] { tracker_->append_state(output); });
+  std::future packets = std::async(policy, [&] { return cutter_.save_packets(state_.now, byte_limit); });
+  std::future tracker = std::async(policy, [&]() -> DeferredBytes {
+    return [state = SharedBytes(tracker_->save_state())] { return ByteChain(state); };
+  });
+  ByteChain pieces;
+  Bytes last_piece;
+  ArchiveWriter(last_piece, &pieces)(*this, recorder_.save_state());
+  pieces.append_piece(SharedBytes(std::move(last_piece)));
+  return [pieces = std::move(pieces), save_packets = packets.get(), save_tracker = tracker.get()]() mutable {
+    pieces.append_chain(save_packets());
+    const ByteChain tracker_state = save_tracker();
+    Bytes size;
+    ByteWriter(size).write_varint(tracker_state.size());
+    pieces.append_piece(SharedBytes(std::move(size)));
+    pieces.append_chain(tracker_state);
+    return std::move(pieces);
+  };
 }
 
 Status EngineCore::restore_state(ByteView input) {

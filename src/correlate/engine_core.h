@@ -45,7 +45,7 @@ class EngineCore {
   EngineStatistics get_statistics() const;
 
   // The state excludes the options.
-  void save_state(Bytes& output) const;
+  DeferredBytes take_snapshot() const;
   Status restore_state(ByteView input);
 
   void serialize(auto& archive) {

@@ -1,11 +1,14 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 #include <array>
 #include <string>
 #include <type_traits>
 #include <vector>
 
+#include "base/byte_chain.h"
 #include "fragment/byte_stream.h"
 
 // Checkpoint serialization. A class lists its fields once, for both directions, in a member function
@@ -47,7 +50,10 @@ struct FieldListHeader {
 
 class ArchiveWriter {
  public:
-  explicit ArchiveWriter(Bytes& output) : writer_(output) {}
+  // With `finished_pieces`, several threads write each large container, so its elements' serialize functions
+  // must not modify anything. The result is then those pieces, followed by `output`.
+  explicit ArchiveWriter(Bytes& output, ByteChain* finished_pieces = nullptr)
+      : output_(output), finished_pieces_(finished_pieces) {}
 
   // Inside a serialize function, `values` are a field list. Elsewhere they have no header.
   void operator()(const auto&... values) {
@@ -108,17 +114,33 @@ class ArchiveWriter {
       write_text(value);
     } else {
       write_size(value.size());
+      if constexpr (!std::is_scalar_v<typename T::value_type>) {
+        if (value.size() > 2 * kElementsPerPart && finished_pieces_) [[unlikely]]
+          return write_in_parallel(value);
+      }
       for (const auto& element : value) write_value(element);
     }
   }
+  [[gnu::noinline]] void write_in_parallel(const auto& container) {
+    std::vector bounds(1, container.begin());
+    for (size_t rest = container.size(); rest > 0; rest -= std::min(rest, kElementsPerPart))
+      bounds.push_back(std::next(bounds.back(), std::min(rest, kElementsPerPart)));
+    write_parts(bounds.size() - 1, [&](size_t index, ArchiveWriter& archive) {
+      for (auto element = bounds[index]; element != bounds[index + 1]; ++element) archive.write_value(*element);
+    });
+  }
+  void write_parts(size_t part_count, absl::FunctionRef<void(size_t, ArchiveWriter&)> write_part);
   template <typename Key, typename Value>
   void write_value(const std::pair<Key, Value>& entry) {
     write_values(entry.first, entry.second);
   }
 
   static constexpr size_t kBufferSize = 1024;
+  static constexpr size_t kElementsPerPart = 2048;
 
-  ByteWriter writer_;
+  Bytes& output_;
+  ByteChain* finished_pieces_;
+  ByteWriter writer_{output_};
   std::array<uint8_t, kBufferSize> buffer_;
   size_t buffered_size_ = 0;
   int depth_ = 0;

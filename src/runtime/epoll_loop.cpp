@@ -40,7 +40,8 @@ EpollLoop::EpollLoop(Duration clock_offset, size_t disk_thread_count)
              std::make_unique<ThreadPool>("disk", disk_thread_count),
              std::make_unique<ThreadPool>("index", 4),
              std::make_unique<ThreadPool>("query", 16),
-             std::make_unique<ThreadPool>("control", 3)} {
+             std::make_unique<ThreadPool>("control", 3),
+             std::make_unique<ThreadPool>("batches", 3)} {
   // Each write is an edge, so the 64-bit counter is never read.
   watch_descriptor(wakeup_.get(), EPOLLIN | EPOLLET, [](uint32_t /*events*/) {});
   watch_descriptor(deferred_epoll_.get(), 0, [this](uint32_t /*events*/) {

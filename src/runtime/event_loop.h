@@ -20,8 +20,9 @@ enum class WorkerPool {
   kIndex,    // Index writes and background scans.
   kQuery,    // Index and segment reads for clients.
   kControl,  // Registration and etcd requests, which must not wait for a stalled disk.
+  kBatches,  // Compression of large batches and checkpoints of the capture log, beside the live engine.
 };
-inline constexpr size_t kWorkerPoolCount = 8;
+inline constexpr size_t kWorkerPoolCount = 9;
 
 // Waking the loop costs more than most completions do. A deferred completion waits, for up to kMaxDeferral,
 // until the loop wakes for another reason.

@@ -5,6 +5,7 @@
 #include <numeric>
 #include <set>
 
+#include "fragment/archive.h"
 #include "protocol/media_keys.h"
 #include "slicing/log_scatter.h"
 #include "slicing/track_keys.h"
@@ -118,6 +119,29 @@ void visit_signaling(const std::deque<AssignedPacket>& packets, const auto& visi
     visit(assigned, calls[index], 1 + index * kSignalingKeysPerCall);
   }
 }
+
+// The packets of a checkpoint. Those of `builders` are still in the log of `slice`.
+struct PacketSelection {
+  int64_t slice = 0;
+  std::vector<CaptureInterface> interfaces;
+  std::vector<SavedTrack> saved;
+  std::deque<std::pair<StreamId, FragmentBuilder>> builders;
+  std::optional<LogScatter> scatter;
+
+  ByteChain serialize_packets() {
+    if (scatter) {
+      scatter->add_tracks();
+      scatter->scatter_log();
+    }
+    for (auto& [stream, builder] : builders) {
+      saved.push_back({stream, slice, std::move(builder.tracks.front()),
+                       std::string(as_text(builder.payloads.take_payloads().concatenate_pieces().get_view()))});
+    }
+    Bytes bytes;
+    ArchiveWriter{bytes}(saved);
+    return SharedBytes(std::move(bytes));
+  }
+};
 
 }  // namespace
 
@@ -346,12 +370,14 @@ Timestamp SliceCutter::get_complete_until(Timestamp now) const {
   return std::min(get_slice_start(slice), deferred_.get_blocked_time());
 }
 
-std::vector<SavedTrack> SliceCutter::save_packets(Timestamp now, size_t byte_limit) const {
-  std::vector<SavedTrack> saved;
+DeferredBytes SliceCutter::save_packets(Timestamp now, size_t byte_limit) const {
+  auto selection = std::make_unique<PacketSelection>(get_slice(now) - 1, options_.interfaces);
+  auto& [slice, interfaces, saved, builders, scatter] = *selection;
+  DeferredBytes result = [owned = std::move(selection)] { return owned->serialize_packets(); };
   deferred_.save_packets(byte_limit, saved);
-  const auto entry = slices_.find(get_slice(now) - 1);
-  if (entry == slices_.end()) return saved;
-  const auto& [slice, input] = *entry;
+  const auto entry = slices_.find(slice);
+  if (entry == slices_.end()) return result;
+  const BufferedSlice& input = entry->second;
 
   // A stream is saved with all its tracks of the slice, or not at all.
   std::map<StreamId, size_t> sizes;
@@ -361,11 +387,10 @@ std::vector<SavedTrack> SliceCutter::save_packets(Timestamp now, size_t byte_lim
       sizes[track.stream] += track.packet_count * stream->counters.byte_count / stream->counters.packet_count;
   }
   for (const auto& [key, builder] : input.ip_fragments) sizes.erase(key.first);
-  if (sizes.empty()) return saved;
+  if (sizes.empty()) return result;
 
   const std::vector<uint32_t> keys = list_track_keys(owners_, input.log.tracks);
-  std::deque<std::pair<StreamId, FragmentBuilder>> builders;
-  LogScatter scatter(input.log, options_.interfaces);
+  scatter.emplace(input.log, interfaces);
   // A track with several ranges is not stored as withheld, so it has precedence.
   for (auto& [stream, size] : sizes) {
     if (size <= byte_limit &&
@@ -382,16 +407,10 @@ std::vector<SavedTrack> SliceCutter::save_packets(Timestamp now, size_t byte_lim
       continue;
     }
     byte_limit -= std::exchange(size->second, 0);
-    scatter.set_builder(index, keys[index], builders.emplace_back(track.stream, FragmentBuilder{}).second,
+    scatter->set_builder(index, keys[index], builders.emplace_back(track.stream, FragmentBuilder{}).second,
                         LogScatter::Role::kDeferred);
   }
-  scatter.add_tracks();
-  scatter.scatter_log();
-  for (auto& [stream, builder] : builders) {
-    saved.push_back({stream, slice, std::move(builder.tracks.front()),
-                     std::string(as_text(builder.payloads.take_payloads().concatenate_pieces().get_view()))});
-  }
-  return saved;
+  return result;
 }
 
 void SliceCutter::resume_from_checkpoint(Timestamp now, std::span<const StreamId> streams,

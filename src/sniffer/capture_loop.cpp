@@ -22,20 +22,13 @@ constexpr double kUrgentRingFill = 0.25;
 constexpr Duration kNextPollTimeout = 500 * kMillisecond;
 constexpr Duration kNextPollCheckInterval = 25 * kMillisecond;
 
-// A file ends with the first slice at which it is this many times larger than its checkpoint, or this old.
-// That bounds both the cost of checkpoints and the replay before a restarted sniffer reads its rings.
-constexpr uint64_t kFileToCheckpointRatio = 4;
-constexpr uint64_t kMinFileSize = uint64_t{128} << 20;
-constexpr Duration kMaxFileDuration = 30 * kSecond;
+// An estimate, for each stream and leg.
+constexpr size_t kCheckpointBytesPerEntry = 1024;
 
 // Admitted calls may grow the log by this factor beyond the disk budget before files are discarded.
 constexpr double kDiskBudgetHeadroom = 1.25;
 constexpr double kReportedTableUtilization = 0.8;
 constexpr Duration kReportedPublishLag = 30 * kSecond;
-
-SharedBytes encode_checkpoint(const LogBatch& checkpoint) {
-  return encode_batch(checkpoint.metadata, {&checkpoint.payload, 1});
-}
 
 // Only a node that has the call answers a query, so one that was delivered needs no answer.
 void remove_unanswered_queries(pb::Coverage& coverage) {
@@ -66,7 +59,7 @@ CaptureLoop::CaptureLoop(NodeContext& context, const SnifferOptions& options, Pa
       mirror_(context, log_),
       publisher_(context, store, publisher, log_, mirror_, log.published, log.live_start,
                  MemoryLimits(options.memory_budget).unstored_fragments),
-      first_checkpoint_(log.file_sizes.empty() ? std::optional(log.engine.save_checkpoint()) : std::nullopt),
+      first_checkpoint_(log.file_sizes.empty() ? std::optional(log.engine.take_snapshot()) : std::nullopt),
       capture_(source, context.clock, std::move(log.engine), log.capture_start, std::move(log.drain),
                options),
       spill_(context.loop, std::move(log.spill).value_or(RingSpill(context.disk)),
@@ -83,15 +76,16 @@ CaptureLoop::CaptureLoop(NodeContext& context, const SnifferOptions& options, Pa
 Task<> CaptureLoop::run_capture() {
   EventLoop& loop = context_.loop;
   loop.spawn_task(monitor_disk_space());
-  if (std::optional<LogBatch> checkpoint = std::exchange(first_checkpoint_, std::nullopt)) {
+  if (std::optional<EngineSnapshot> checkpoint = std::exchange(first_checkpoint_, std::nullopt)) {
     add_log_state(*checkpoint);
-    const auto encode = [&] { return encode_checkpoint(*checkpoint); };
-    start_file(*checkpoint, co_await run_in_worker(loop, WorkerPool::kCapture, encode));
+    const auto encode = [&] { return encode_checkpoint(*std::move(checkpoint)); };
+    appender_.start_file(co_await run_in_worker(loop, WorkerPool::kCapture, encode));
   }
   for (Duration previous_busy_time = 0;;) {
     CaptureInput input = prepare_input();
     input.previous_busy_time = previous_busy_time;
-    const pb::BatchMetadata progress = save_progress();
+    pb::BatchMetadata progress = save_progress();
+    progress.set_pending_checkpoint_time(appender_.get_pending_checkpoint_time());
     SharedBytes encoded_batch;
     CaptureResult result = co_await run_in_worker(loop, WorkerPool::kCapture, [&] {
       const Timestamp start = loop.get_monotonic_time();
@@ -103,6 +97,7 @@ Task<> CaptureLoop::run_capture() {
         pb::BatchMetadata& metadata = polled.batch->metadata;
         metadata.MergeFrom(progress);
         add_missing_cursors(polled.peer_updates, metadata);
+        if (sum_sizes(polled.batch->payload_pieces) < options_.min_background_size)
         encoded_batch = encode_batch(metadata, polled.batch->payload_pieces);
       }
       polled.busy_time = loop.get_monotonic_time() - start;
@@ -150,7 +145,7 @@ CaptureInput CaptureLoop::prepare_input() {
                      .admission = update_admission(now),
                      .peer_updates = inbox_.take_updates(),
                      .committed_position = commit_batches(now),
-                     .is_checkpoint_due = is_checkpoint_due(),
+                     .is_checkpoint_due = appender_.is_checkpoint_due(load_.capture_time),
                      .is_isolated = outbox_.is_isolated()};
   if (auto topology = context_.membership.get_view()->get_topology(); topology != topology_) {
     input.topology = topology_ = std::move(topology);
@@ -166,12 +161,14 @@ std::optional<std::string> CaptureLoop::commit_batches(Timestamp now) {
   std::optional<std::string> position;
   for (; !uncommitted_.empty(); uncommitted_.pop_front()) {
     UncommittedBatch& batch = uncommitted_.front();
-    if (!batch.writes.are_finished() && now < batch.appended_at + timeout) break;
+    if (!batch.writes.is_ready()) break;
+    const BatchWrites& writes = batch.writes.get_value();
+    if (!writes.are_finished() && now < batch.appended_at + timeout) break;
     position = std::move(batch.ring_position);
     has_written_batch_ = true;
     if (batch.follows_spill) spill_.remove_file();
     unlogged_update_count_ += batch.peer_update_count;
-    if (batch.writes.has_durable_copy()) inbox_.commit_updates(std::exchange(unlogged_update_count_, 0));
+    if (writes.has_durable_copy()) inbox_.commit_updates(std::exchange(unlogged_update_count_, 0));
     for (EmittedFragment& fragment : batch.output.fragments)
       fragment.origin.is_live = fragment.record.has_fragment();
     if (batch.output.coverage && !outbox_.has_unreachable_peer())
@@ -224,15 +221,6 @@ std::optional<Admission> CaptureLoop::update_admission(Timestamp now) {
   return std::exchange(admission_, admission) == admission ? std::nullopt : admission_;
 }
 
-bool CaptureLoop::is_checkpoint_due() const {
-  const auto& [file_slice, file] = *log_.get_files().rbegin();
-  const Timestamp slice_end = get_slice_start(get_slice(load_.capture_time) + 1);
-  // The checkpoint counts with its size before compression, on which its cost depends.
-  const uint64_t size = file.size + checkpoint_size_ - encoded_checkpoint_size_;
-  return file.has_failed || size >= std::max(kMinFileSize, kFileToCheckpointRatio * checkpoint_size_) ||
-         slice_end - get_slice_start(file_slice) >= kMaxFileDuration;
-}
-
 pb::BatchMetadata CaptureLoop::save_progress() {
   published_ = publisher_.poll_progress();
   pb::BatchMetadata metadata;
@@ -245,7 +233,26 @@ pb::BatchMetadata CaptureLoop::save_progress() {
 }
 
 Task<> CaptureLoop::append_batch(CapturedBatch batch, SharedBytes encoded_batch) {
-  const BatchWrites writes = write_batch(batch.metadata, std::move(encoded_batch), batch.is_deferrable);
+  const Future<BatchWrites> writes(context_.loop);
+  uncommitted_.push_back({writes, context_.loop.get_monotonic_time(), batch.metadata.ring_position(),
+                          batch.peer_update_count, std::exchange(batch.output, {}), !batch.is_buffered});
+  const bool needs_checkpoint = batch.needs_checkpoint;
+  co_await wait_for_encoding();
+  last_writes_ = writes;
+  context_.loop.spawn_task(write_batch(std::move(batch), std::move(encoded_batch), writes));
+  if (needs_checkpoint) co_await save_checkpoint();
+}
+
+Task<> CaptureLoop::wait_for_encoding() {
+  if (last_writes_) co_await last_writes_->wait_until_ready();
+}
+
+Task<> CaptureLoop::write_batch(CapturedBatch batch, SharedBytes encoded_batch, Future<BatchWrites> writes) {
+  if (encoded_batch.empty()) {
+    encoded_batch = co_await run_in_worker(context_.loop, WorkerPool::kBatches,
+                                           [&] { return encode_batch(batch.metadata, batch.payload_pieces); });
+  }
+  writes.set_value(appender_.write_batch(batch.metadata, std::move(encoded_batch), batch.is_deferrable));
   // Files are removed after a batch that records the progress, so that a restart does not look for them.
   uint64_t size_limit = options_.disk_budget * kDiskBudgetHeadroom;
   if (load_.is_storage_full) {
@@ -253,10 +260,7 @@ Task<> CaptureLoop::append_batch(CapturedBatch batch, SharedBytes encoded_batch)
     const uint64_t excess = disk_size - std::min(disk_size, get_log_limit_for_full_storage(disk_space_));
     size_limit = std::min(size_limit, log_.get_size() - std::min(excess, log_.get_size()));
   }
-  log_.remove_files(published_.time, size_limit, context_.name);
-  uncommitted_.push_back({writes, context_.loop.get_monotonic_time(), batch.metadata.ring_position(),
-                          batch.peer_update_count, std::move(batch.output), !batch.is_buffered});
-  if (batch.needs_checkpoint) co_await save_checkpoint();
+  log_.remove_files(batch.metadata.published().time(), size_limit, context_.name);
 }
 
 template <typename Job>
@@ -273,38 +277,29 @@ Task<std::invoke_result_t<Job>> CaptureLoop::run_while_draining(Job job) {
 
 Task<> CaptureLoop::save_checkpoint() {
   const Timestamp start = context_.loop.get_monotonic_time();
-  LogBatch checkpoint = co_await run_while_draining([this] {
-    return crash_guard_.run_step(kLiveInputPosition, [this] { return capture_.save_checkpoint(); });
+  EngineSnapshot checkpoint = co_await run_while_draining([this] {
+    return crash_guard_.run_step(kLiveInputPosition, [this] { return capture_.take_snapshot(); });
   });
   add_log_state(checkpoint);
-  start_file(checkpoint, co_await run_while_draining([&] { return encode_checkpoint(checkpoint); }));
+  const size_t estimated_size = kCheckpointBytesPerEntry * (statistics_.active_stream_count + statistics_.leg_count);
+  if (std::max(estimated_size, appender_.get_checkpoint_size()) >= options_.min_background_size) {
+    appender_.start_overlap(std::move(checkpoint));
+  } else {
+    co_await wait_for_encoding();
+    appender_.start_file(co_await run_while_draining([&] { return encode_checkpoint(std::move(checkpoint)); }));
+  }
 
   const Timestamp end = context_.loop.get_monotonic_time();
   checkpoint_duration_ = end - start;
   const Duration max_duration =
-      kMaxCountedPollTime + checkpoint_size_ * kSecond / kMinCheckpointBytesPerSecond;
+      kMaxCountedPollTime + appender_.get_checkpoint_size() * kSecond / kMinCheckpointBytesPerSecond;
   const double interval = std::max(end - std::exchange(checkpoint_time_, end), kSliceDuration);
   load_.checkpoint_share = std::min(checkpoint_duration_, max_duration) / interval;
 }
 
-void CaptureLoop::add_log_state(LogBatch& checkpoint) {
+void CaptureLoop::add_log_state(EngineSnapshot& checkpoint) {
   checkpoint.metadata.MergeFrom(save_progress());
   outbox_.save_updates(*checkpoint.metadata.mutable_checkpoint());
-}
-
-void CaptureLoop::start_file(const LogBatch& checkpoint, SharedBytes encoded_batch) {
-  log_.start_file(get_slice(checkpoint.metadata.end_time()));
-  checkpoint_size_ = checkpoint.metadata.ByteSizeLong() + checkpoint.payload.size();
-  encoded_checkpoint_size_ = encoded_batch.size();
-  write_batch(checkpoint.metadata, std::move(encoded_batch), /*is_deferrable=*/false);
-  spdlog::debug("the checkpoint of {} has {} bytes", context_.name, checkpoint_size_);
-}
-
-CaptureLoop::BatchWrites CaptureLoop::write_batch(const pb::BatchMetadata& metadata,
-                                                  SharedBytes encoded_batch, bool is_deferrable) {
-  written_size_ += encoded_batch.size();
-  const LocalLog::PendingWrite write = log_.append_batch(std::move(encoded_batch), is_deferrable);
-  return {write.result, mirror_.send_batch(write.chunk, metadata)};
 }
 
 Task<> CaptureLoop::monitor_disk_space() {
@@ -410,13 +405,13 @@ void CaptureLoop::report_metrics(pb::NodeStatus& status) const {
       statistics_.buffered_byte_count);
   add("unstored_bytes", "Fragment bytes that wait for a store node.", publisher_.get_unstored_size());
   add("log_bytes", "Size of the retained capture log.", log_.get_size());
-  add("checkpoint_bytes", "Size of the call state in the latest checkpoint.", checkpoint_size_);
+  add("checkpoint_bytes", "Size of the call state in the latest checkpoint.", appender_.get_checkpoint_size());
   add("checkpoint_seconds", "Time for which the latest checkpoint stopped the engine.",
       to_seconds(checkpoint_duration_));
   add("read_pause_seconds", "Longest time in the last minute in which the engine read no ring.",
       to_seconds(read_pauses_.get_maximum()));
   add("log_backlog_bytes", "Capture log bytes that wait for the local disk.", log_.get_backlog_size());
-  add("log_written_bytes_total", "Bytes appended to the capture log.", written_size_);
+  add("log_written_bytes_total", "Bytes appended to the capture log.", appender_.get_written_size());
   add("publish_lag_seconds", "Age of the end of the coverage that the index has acknowledged.",
       to_seconds(context_.clock.get_time() - published_.time));
 }

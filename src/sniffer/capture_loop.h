@@ -4,6 +4,7 @@
 #include "cluster/alerts.h"
 #include "sniffer/directory_channel.h"
 #include "sniffer/live_capture.h"
+#include "sniffer/log_appender.h"
 #include "sniffer/log_publisher.h"
 #include "sniffer/log_recovery.h"
 #include "sniffer/peer_inbox.h"
@@ -32,18 +33,9 @@ class CaptureLoop {
  private:
   static constexpr Duration kReadPauseWindow = 10*kSecond;
 
-  struct BatchWrites {
-    Future<Status> local;
-    Future<bool> mirror;
-
-    bool are_finished() const { return local.is_ready() && mirror.is_ready(); }
-    bool has_durable_copy() const {
-      return (local.is_ready() && local.get_value().ok()) || (mirror.is_ready() && mirror.get_value());
-    }
-  };
   // Committing a batch releases its ring space, acknowledges its peer updates and submits its output.
   struct UncommittedBatch {
-    BatchWrites writes;
+    Future<BatchWrites> writes;  // Ready once the batch is encoded.
     Timestamp appended_at = 0;  // Monotonic.
     std::string ring_position;
     size_t peer_update_count = 0;
@@ -55,18 +47,17 @@ class CaptureLoop {
   std::optional<std::string> commit_batches(Timestamp now);
   void spill_polls(std::vector<BufferedPoll> polls);
   std::optional<Admission> update_admission(Timestamp now);
-  bool is_checkpoint_due() const;
   // Returns metadata with only the published progress and the peer cursors.
   pb::BatchMetadata save_progress();
+  // Encodes the batch in the background if `encoded_batch` is empty.
   Task<> append_batch(CapturedBatch batch, SharedBytes encoded_batch);
+  Task<> write_batch(CapturedBatch batch, SharedBytes encoded_batch, Future<BatchWrites> writes);
+  Task<> wait_for_encoding();
   Task<> save_checkpoint();
   // Returns the result of `job`, which runs on the capture thread and must not use the packet source.
   template <typename Job>
   Task<std::invoke_result_t<Job>> run_while_draining(Job job);
-  void add_log_state(LogBatch& checkpoint);
-  void start_file(const LogBatch& checkpoint, SharedBytes encoded_batch);
-  // Starts the local and the mirror write.
-  BatchWrites write_batch(const pb::BatchMetadata& metadata, SharedBytes encoded_batch, bool is_deferrable);
+  void add_log_state(EngineSnapshot& checkpoint);
   Task<> monitor_disk_space();
   void report_metrics(pb::NodeStatus& status) const;
 
@@ -80,8 +71,9 @@ class CaptureLoop {
   DirectoryChannel directory_;
   LocalLog log_;
   MirrorSender mirror_;
+  LogAppender appender_{context_.loop, log_, mirror_};
   LogPublisher publisher_;
-  std::optional<LogBatch> first_checkpoint_;  // Of a new log, until it is written.
+  std::optional<EngineSnapshot> first_checkpoint_;  // Of a new log, until it is written.
   LiveCapture capture_;                       // Used by the capture job only.
   SpillWriter spill_;
   AdmissionController admission_controller_;
@@ -89,6 +81,7 @@ class CaptureLoop {
   std::shared_ptr<const Topology> topology_;
   std::shared_ptr<const SelectorFilter> selector_filter_;
   std::deque<UncommittedBatch> uncommitted_;
+  std::optional<Future<BatchWrites>> last_writes_;
   size_t unlogged_update_count_ = 0;  // Peer updates in committed batches without a durable copy.
   bool has_written_batch_ = false;
   LogProgress published_;
@@ -101,9 +94,6 @@ class CaptureLoop {
   RecentMaximum read_pauses_{kReadPauseWindow};
   Timestamp checkpoint_time_ = context_.loop.get_monotonic_time();  // When the latest one was saved.
   Duration checkpoint_duration_ = 0;
-  uint64_t checkpoint_size_ = 0;
-  uint64_t encoded_checkpoint_size_ = 0;
-  uint64_t written_size_ = 0;
   uint64_t dropped_packet_count_ = 0;
   RecentEvents recent_drops_;
   RecentEvents recent_detachments_{30 * kSecond};

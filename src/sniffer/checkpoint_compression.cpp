@@ -3,46 +3,39 @@
 #include <zstd.h>
 
 #include <algorithm>
-#include <future>
 #include <vector>
 
+#include "base/byte_chain.h"
+#include "base/parallel.h"
 #include "base/status.h"
 
 namespace callcap {
 namespace {
 
 constexpr int kCompressionLevel = -1;
-constexpr size_t kMinFrameInputSize = size_t{1} << 20;
-constexpr size_t kMaxFramesPerPiece = 8;
+constexpr size_t kMinInputSize = size_t{1} << 20;
+constexpr size_t kMaxFrameInputSize = size_t{4} << 20;
 
-SharedBytes compress_frame(ByteView input, const Buffer& output) {
-  const size_t size =
-      ZSTD_compress(output.data(), output.size(), input.data(), input.size(), kCompressionLevel);
+Bytes compress_frame(ByteView input) {
+  const Buffer buffer(ZSTD_compressBound(input.size()));
+  const size_t size = ZSTD_compress(buffer.data(), buffer.size(), input.data(), input.size(), kCompressionLevel);
   CALLCAP_CHECK(!ZSTD_isError(size));
-  return output.share_prefix(size);
+  return {buffer.data(), buffer.data() + size};
 }
 
 }  // namespace
 
 std::optional<size_t> compress_checkpoint(std::span<const SharedBytes> pieces, MutableByteView output) {
-  size_t input_size = 0;
-  for (const SharedBytes& piece : pieces) input_size += piece.size();
-  if (input_size < kMinFrameInputSize) return std::nullopt;
-
-  // A job in a worker pool could queue behind block encoding or a stalled disk, so each frame has a thread.
-  const size_t frame_input_size = std::max(kMinFrameInputSize, input_size / kMaxFramesPerPiece + 1);
-  std::vector<std::future<SharedBytes>> frames;
+  if (sum_sizes(pieces) < kMinInputSize) return std::nullopt;
+  std::vector<ByteView> inputs;
   for (const SharedBytes& piece : pieces) {
-    for (size_t offset = 0; offset < piece.size(); offset += frame_input_size) {
-      const ByteView input =
-          piece.get_view().subspan(offset, std::min(frame_input_size, piece.size() - offset));
-      const Buffer buffer(ZSTD_compressBound(input.size()));
-      frames.push_back(std::async(compress_frame, input, buffer));
-    }
+    for (size_t offset = 0; offset < piece.size(); offset += kMaxFrameInputSize)
+      inputs.push_back(piece.get_view().subspan(offset, std::min(kMaxFrameInputSize, piece.size() - offset)));
   }
+  std::vector<Bytes> frames(inputs.size());
+  run_in_parallel(inputs.size(), [&](size_t index) { frames[index] = compress_frame(inputs[index]); });
   size_t output_size = 0;
-  for (std::future<SharedBytes>& result : frames) {
-    const SharedBytes frame = result.get();
+  for (const Bytes& frame : frames) {
     if (frame.size() > output.size() - output_size) return std::nullopt;
     std::copy_n(frame.data(), frame.size(), output.data() + output_size);
     output_size += frame.size();

@@ -9,7 +9,7 @@
 namespace callcap {
 
 // Returns the size of the result, or nothing if `pieces` total under 1 MiB or the result exceeds `output`.
-// Uses several threads, because the caller cannot poll the capture rings meanwhile.
+// Uses several threads, because the batches until its end are logged twice.
 std::optional<size_t> compress_checkpoint(std::span<const SharedBytes> pieces, MutableByteView output);
 
 // Returns false unless `input` is valid and gives exactly the size of `output`.

@@ -74,10 +74,10 @@ class LiveCapture {
     return engine_.get_engine().has_unpublished_leg(call_id_hash);
   }
   // Requires CapturedBatch::needs_checkpoint.
-  LogBatch save_checkpoint() const { return engine_.save_checkpoint(); }
+  EngineSnapshot take_snapshot() const { return engine_.take_snapshot(); }
   // Releases `committed_position` and moves packets out of filling rings. Returns
   // CaptureResult::unspilled_polls. Call it between a batch and the next poll. Another thread may run
-  // save_checkpoint meanwhile.
+  // take_snapshot meanwhile.
   std::vector<BufferedPoll> drain_rings(Timestamp now, const std::optional<std::string>& committed_position);
 
  private:

@@ -5,6 +5,7 @@
 #include <cinttypes>
 #include <cstdio>
 
+#include "base/byte_chain.h"
 #include "base/hash.h"
 #include "sniffer/checkpoint_compression.h"
 #include "sniffer/log_compression.h"
@@ -89,8 +90,8 @@ StatusOr<SharedBytes> read_log_range(Disk& disk, const std::string& path, uint64
 }
 
 SharedBytes encode_batch(const pb::BatchMetadata& metadata, std::span<const SharedBytes> payload_pieces) {
-  BatchHeader header{.metadata_size = static_cast<uint32_t>(metadata.ByteSizeLong())};
-  for (const SharedBytes& piece : payload_pieces) header.payload_size += piece.size();
+  BatchHeader header{.metadata_size = static_cast<uint32_t>(metadata.ByteSizeLong()),
+                     .payload_size = sum_sizes(payload_pieces)};
 
   const Buffer buffer(header.get_padded_size());
   uint8_t* cursor = metadata.SerializeWithCachedSizesToArray(buffer.data() + sizeof(header));
@@ -144,6 +145,10 @@ Status BatchReader::read_checkpoint() {
   if (!checkpoint_.metadata.has_checkpoint()) return absl::DataLossError("first batch is not a checkpoint");
   offset_ = bytes.size();
   sequence_ = checkpoint_.metadata.sequence();
+  if (!checkpoint_.metadata.checkpoint().has_overlap()) return absl::OkStatus();
+  const pb::BatchMetadata last = peek_last_metadata();
+  if (last.has_checkpoint() || last.pending_checkpoint_time() == checkpoint_.metadata.end_time())
+    return absl::DataLossError("the file has no batch that the previous file lacks");
   return absl::OkStatus();
 }
 

@@ -111,7 +111,7 @@ std::optional<BatchOutput> LogReplay::replay_next() {
 std::optional<BatchOutput> LogReplay::replay_next_of_file() {
   if (!reader_) return std::nullopt;
   const StatusOr<LogBatch> batch = reader_->read_next();
-  if (!batch.ok()) return std::nullopt;
+  if (!batch.ok() || starts_overlap(*batch)) return std::nullopt;
   const auto replay = [&]() -> StatusOr<BatchOutput> {
     if (!engine_) {
       ASSIGN_OR_RETURN(engine_, LoggedEngine::restore_checkpoint(reader_->get_checkpoint()));
@@ -131,6 +131,14 @@ std::optional<BatchOutput> LogReplay::replay_next_of_file() {
     engine_.reset();
     return std::nullopt;
   });
+}
+
+bool LogReplay::starts_overlap(const LogBatch& batch) const {
+  const Timestamp time = batch.metadata.pending_checkpoint_time();
+  if (!engine_ || engine_->get_metadata().end_time() != time || !unread_files_.contains(get_slice(time)))
+    return false;
+  const auto next_file = BatchReader::open_file(context_.disk, log_.get_path(get_slice(time)));
+  return next_file.ok() && next_file->get_checkpoint().metadata.sequence() + 1 == batch.metadata.sequence();
 }
 
 void LogReplay::open_next_file() {

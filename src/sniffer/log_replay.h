@@ -30,6 +30,8 @@ class LogReplay {
   // These block. replay_next returns nothing at the end of the log.
   std::optional<BatchOutput> replay_next();
   std::optional<BatchOutput> replay_next_of_file();
+  // True if the next file is readable, and has `batch` directly after its checkpoint.
+  bool starts_overlap(const LogBatch& batch) const;
   void open_next_file();
   // Returns step(), or nothing if earlier processes crashed at `position`.
   std::optional<BatchOutput> run_step(const std::string& position, const auto& step);

@@ -85,6 +85,7 @@ BatchOutput LoggedEngine::finish_input(Timestamp checkpoint_time) {
   // A copy of the log that continues further emits the slices since the checkpoint again and may resolve
   // their streams. It need not hold earlier packets, so their gaps are final. It may have one more
   // checkpoint.
+  checkpoint_time = std::max(checkpoint_time, metadata_.pending_checkpoint_time());
   if (metadata_.end_time() % kSliceDuration == 0) checkpoint_time = metadata_.end_time();
   for (pb::Record& record : output_.records) {
     if (record.has_gap() && record.gap().range().start() >= checkpoint_time) {
@@ -139,8 +140,8 @@ void LoggedEngine::delay_receipts() {
   }
 }
 
-LogBatch LoggedEngine::save_checkpoint() const {
-  LogBatch checkpoint{metadata_, SharedBytes(engine_->save_checkpoint())};
+EngineSnapshot LoggedEngine::take_snapshot() const {
+  EngineSnapshot checkpoint{metadata_, engine_->take_snapshot()};
   checkpoint.metadata.clear_published();
   checkpoint.metadata.clear_peer_cursors();
   *checkpoint.metadata.mutable_checkpoint() = state_;

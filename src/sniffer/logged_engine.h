@@ -24,6 +24,12 @@ struct ImmediateOutput {
   std::vector<FilterUpdate> filter_updates;
 };
 
+// A checkpoint that no longer depends on its engine.
+struct EngineSnapshot {
+  pb::BatchMetadata metadata;
+  DeferredBytes save_payload;
+};
+
 // An engine and its position in the capture log. Live capture and every kind of recovery derive their output
 // through this class, so they agree on it. One thread uses it at a time.
 class LoggedEngine {
@@ -52,7 +58,7 @@ class LoggedEngine {
   BatchOutput finish_input(Timestamp checkpoint_time);
 
   // Call it before the first batch, or after a batch that ends at the start of a slice.
-  LogBatch save_checkpoint() const;
+  EngineSnapshot take_snapshot() const;
 
  private:
   LoggedEngine() = default;

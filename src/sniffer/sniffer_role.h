@@ -27,6 +27,8 @@ struct SnifferOptions {
   std::optional<double> max_observation_rate;
   // The group commit interval of the capture log, which bounds the loss when the machine is destroyed.
   Duration batch_interval = 100 * kMillisecond;
+  // A batch or checkpoint of this many bytes is encoded in the background. That costs more CPU time.
+  size_t min_background_size = size_t{4} << 20;
   LinkOptions linking;
   SipInputOptions input;
   // Returns the CPU time that the process has used. Required if cpu_budget is set.

@@ -38,7 +38,7 @@ void limit_capture_thread(SimulatedLoop& loop, const NodeRoles& roles, uint64_t 
                           Duration& cpu_time) {
   // Relative to another packet of a proxy. proxy_benchmark measures it.
   constexpr double kSkippedPacketCost = 1.0 / 11;
-  loop.set_capture_cpu_time([&roles, &cpu_time, packet_rate, previous_count = 0.0]() mutable {
+  loop.set_cpu_time(WorkerPool::kCapture, [&roles, &cpu_time, packet_rate, previous_count = 0.0]() mutable {
     double count = 0;
     const pb::NodeStatus status = roles.get_status();
     for (const pb::Metric& metric : status.metrics()) {

@@ -45,8 +45,8 @@ void SimulatedLoop::post_job(WorkerPool pool, Callback job, Callback completion,
     job();
     const Duration disk_time =
         std::min(disk_.take_elapsed_time(), disk_.get_latency_end() - scheduler_.get_time());
-    const bool has_cpu_time = pool == WorkerPool::kCapture && get_capture_cpu_time_;
-    start_timer(disk_time + (has_cpu_time ? get_capture_cpu_time_() : 0), std::move(completion));
+    const std::function<Duration()>& get_cpu_time = cpu_time_functions_[pool];
+    start_timer(disk_time + (get_cpu_time ? get_cpu_time() : 0), std::move(completion));
   });
 }
 

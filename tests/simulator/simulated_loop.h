@@ -40,9 +40,9 @@ class SimulatedLoop : public EventLoop {
   void cancel_timer(TimerId timer) override;
   void post_job(WorkerPool pool, Callback job, Callback completion, JobCompletion mode) override;
 
-  // `get_cpu_time` is called after each job of WorkerPool::kCapture, whose completion it delays.
-  void set_capture_cpu_time(std::function<Duration()> get_cpu_time) {
-    get_capture_cpu_time_ = std::move(get_cpu_time);
+  // `get_cpu_time` is called after each job of `pool`, whose completion it delays.
+  void set_cpu_time(WorkerPool pool, std::function<Duration()> get_cpu_time) {
+    cpu_time_functions_[pool] = std::move(get_cpu_time);
   }
   void set_paused(bool is_paused);
   bool is_paused() const { return is_paused_; }
@@ -59,7 +59,7 @@ class SimulatedLoop : public EventLoop {
   std::map<TimerId, Callback> timers_;
   std::deque<TimerId> overdue_timers_;
   std::vector<TimerId> deferred_completions_;  // These run early if another timer fires.
-  std::function<Duration()> get_capture_cpu_time_;
+  std::map<WorkerPool, std::function<Duration()>> cpu_time_functions_;
   bool is_paused_ = false;
   bool is_stopped_ = false;
 };
