@@ -31,8 +31,6 @@ class CaptureLoop {
   void report_status(pb::NodeStatus& status) const;
 
  private:
-  static constexpr Duration kReadPauseWindow = 10*kSecond;
-
   // Committing a batch releases its ring space, acknowledges its peer updates and submits its output.
   struct UncommittedBatch {
     Future<BatchWrites> writes;  // Ready once the batch is encoded.
@@ -91,7 +89,7 @@ class CaptureLoop {
   DiskSpace disk_space_;
   EngineStatistics statistics_;
   RecentEvents table_overflows_;
-  RecentMaximum read_pauses_{kReadPauseWindow};
+  RecentMaximum read_pauses_{kMinute};
   Timestamp checkpoint_time_ = context_.loop.get_monotonic_time();  // When the latest one was saved.
   Duration checkpoint_duration_ = 0;
   uint64_t dropped_packet_count_ = 0;

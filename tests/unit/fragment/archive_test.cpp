@@ -65,6 +65,21 @@ Bytes write_old_table() {
   return write_object(Table<OldEntry, OldCounters>{{{1, {5, "a"}}, {2, {6, "b"}}}, {3}, 9});
 }
 
+TEST(ArchiveTest, PiecesOfSeveralThreadsEqualTheOutputOfOne) {
+  std::map<int, NewEntry> entries;
+  for (int index = 0; index < 10'000; ++index) entries[index] = {index, std::to_string(index)};
+  const std::vector<OldEntry> list(5000, {7, "name"});
+  Bytes expected;
+  ArchiveWriter{expected}(1, entries, 2, list, 3);
+
+  ByteChain pieces;
+  Bytes last_piece;
+  ArchiveWriter(last_piece, &pieces)(1, entries, 2, list, 3);
+  EXPECT_GT(pieces.get_pieces().size(), 5U);
+  pieces.append_piece(SharedBytes(last_piece));
+  EXPECT_TRUE(std::ranges::equal(pieces.concatenate_pieces().get_view(), expected));
+}
+
 TEST(ArchiveTest, EncodesTheDocumentedExample) {
   EXPECT_EQ(write_object(OldEntry{5, "ab"}), (Bytes{2, 0x6b, 5, 0, 0, 0, 0, 0, 0, 0, 2, 'a', 'b'}));
 }

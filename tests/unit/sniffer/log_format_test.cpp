@@ -48,6 +48,22 @@ TEST(LogFormatTest, BatchIsAlignedAndRoundTrips) {
   }
 }
 
+TEST(LogFormatTest, FileIsUnreadableUntilItContinuesAfterItsOverlap) {
+  const auto encode_metadata = [](uint64_t sequence, Timestamp pending_checkpoint_time) {
+    pb::BatchMetadata metadata;
+    metadata.set_sequence(sequence);
+    metadata.set_end_time(sequence * kSecond);
+    metadata.set_pending_checkpoint_time(pending_checkpoint_time);
+    if (sequence == 5) metadata.mutable_checkpoint()->set_has_overlap(true);
+    return encode_batch(metadata, {});
+  };
+  const SharedBytes checkpoint = encode_metadata(5, 0);
+  const SharedBytes repeated = encode_metadata(6, 5 * kSecond);
+  EXPECT_EQ(count_readable_batches(concatenate_batches({checkpoint})), -1);
+  EXPECT_EQ(count_readable_batches(concatenate_batches({checkpoint, repeated})), -1);
+  EXPECT_EQ(count_readable_batches(concatenate_batches({checkpoint, repeated, encode_metadata(7, 0)})), 2);
+}
+
 TEST(LogFormatTest, CompressesInputBatches) {
   const std::string payload(140'000, '\0');  // RTP entries without payloads.
   const SharedBytes bytes = make_batch(7, payload);
