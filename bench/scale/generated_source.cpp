@@ -41,7 +41,8 @@ GeneratedSource::GeneratedSource(std::shared_ptr<const traffic::TrafficModel> mo
 
 void GeneratedSource::generate_windows(int shard_index, const std::stop_token& stop) {
   const std::vector<traffic::CapturePoint>& points = model_->get_topology().get_points();
-  traffic::ObservationStream stream(*model_, {options_.node_indexes, shard_index, static_cast<int>(shards_.size())});
+  traffic::ObservationStream stream(*model_,
+                                    {options_.node_indexes, shard_index, static_cast<int>(shards_.size())});
   Shard& shard = shards_[shard_index];
   Window scratch;
   for (Duration end = kWindowDuration; stream.get_next_time() != traffic::kNever && !stop.stop_requested();
@@ -59,7 +60,7 @@ void GeneratedSource::generate_windows(int shard_index, const std::stop_token& s
       scratch.frames.insert(scratch.frames.end(), frame.begin(), frame.end());
     }
     Window window = scratch;
-    for (const uint8_t* cursor = window.frames.data(); Observation& observation : window.observations) {
+    for (const uint8_t* cursor = window.frames.data(); Observation & observation : window.observations) {
       observation.frame = {cursor, observation.frame.size()};
       cursor += observation.frame.size();
     }

@@ -19,6 +19,7 @@ from tools.harness.traffic import get_topology, run_traffic_command
 
 INDEX_NODE_COUNT = 3
 CALLS_PER_GENERATOR_THREAD = 4000
+SENT_SIZE_METRICS = ("rpc_data_bytes_total", "rpc_control_bytes_total")
 # Each has a heading, a metric and a factor.
 COLUMNS = (
     ("calls", "sniffer_active_calls", 1),
@@ -83,7 +84,7 @@ def list_sniffers(scenario: JsonObject, arguments: argparse.Namespace) -> dict[s
 
 
 def read_cpu_seconds(pid: int) -> Counter[str]:
-    """Returns the CPU time by thread name, without the generator. "total" includes threads that have ended."""
+    """Returns the CPU time by thread name, without the generator. "total" includes finished threads."""
     ticks = Counter({"total": sum(map(int, read_process_status(pid)[11:13]))})
     for thread in Path(f"/proc/{pid}/task").iterdir():
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
@@ -109,7 +110,7 @@ def print_rows(cluster: LoopbackCluster, start_seconds: float, arguments: argpar
         count = metrics["sniffer_observations_total"] - previous_metrics["sniffer_observations_total"]
         sent_size, wire_size = (
             sum_metric(sample.nodes, *names) - sum_metric(previous.nodes, *names)
-            for names in (("rpc_data_bytes_total", "rpc_control_bytes_total"), ("sniffer_observed_bytes_total",))
+            for names in (SENT_SIZE_METRICS, ("sniffer_observed_bytes_total",))
         )
         cores = [(cpu[name] - previous_cpu[name]) / seconds for name in ("total", "capture", "loop")]
         print(
@@ -126,9 +127,10 @@ def main() -> None:
     scenario = build_scenario(arguments)
     enter_new_network_namespace()
     sniffers = list_sniffers(scenario, arguments)
+    service_counts = INDEX_NODE_COUNT, arguments.store_nodes
     report_progress(f"Starting a cluster for {json.dumps(scenario)}")
     with tempfile.TemporaryDirectory(prefix="callcap-") as name, start_loopback_cluster(
-        Path(name), arguments.log_directory or Path(name), scenario, INDEX_NODE_COUNT, arguments.store_nodes, sniffers
+        Path(name), arguments.log_directory or Path(name), scenario, *service_counts, sniffers
     ) as cluster:
         start_seconds = cluster.start_traffic()
         scenario["start_unix_seconds"] = time.time() - time.monotonic() + start_seconds

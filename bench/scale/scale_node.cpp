@@ -13,9 +13,11 @@ const char* malloc_conf = "narenas:1,oversize_threshold:0,dirty_decay_ms:30000";
 namespace callcap {
 namespace {
 
-InjectedCapture generate_capture(const std::string& scenario, const std::vector<std::string>& nodes, GeneratorOptions options) {
+InjectedCapture generate_capture(const std::string& scenario, const std::vector<std::string>& nodes,
+                                 GeneratorOptions options) {
   const auto model = std::make_shared<const traffic::TrafficModel>(traffic::parse_scenario(scenario));
-  for (const std::string& node : nodes) options.node_indexes.push_back(model->get_topology().find_node_index(node));
+  for (const std::string& node : nodes)
+    options.node_indexes.push_back(model->get_topology().find_node_index(node));
   InjectedCapture capture{std::make_unique<GeneratedSource>(model, options)};
   for (const traffic::CapturePoint& point : model->get_topology().get_points()) {
     if (std::ranges::count(options.node_indexes, point.node_index) == 0) continue;
@@ -33,13 +35,15 @@ void add_generated_node_command(CommandLine& command_line) {
   const CLI::Option* thread_count =
       command.add_option("--generator-threads", "0 generates all packets at the start")->default_val(0);
   const CLI::Option* nodes =
-      command.add_option("--scenario-nodes", "The nodes whose packets and addresses it has")->delimiter(',')->take_all();
+      command.add_option("--scenario-nodes", "The nodes whose packets and addresses it has")
+          ->delimiter(',')
+          ->take_all();
   command_line.set_action(
       command, [=, arguments = std::make_shared<NodeArguments>(command)]() -> StatusOr<int> {
         ASSIGN_OR_RETURN(const NodeOptions options, arguments->resolve_options());
         if (!options.is_sniffer) return to_exit_code(run_node(options));
-        const GeneratorOptions generator{{}, start_file->as<std::string>(), thread_count->as<int>(),
-                                         options.capture.media_ring_size};
+        const GeneratorOptions generator{
+            {}, start_file->as<std::string>(), thread_count->as<int>(), options.capture.media_ring_size};
         return to_exit_code(
             run_node(options, generate_capture(scenario->as<std::string>(), nodes->results(), generator)));
       });

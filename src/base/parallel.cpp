@@ -9,7 +9,8 @@ namespace callcap {
 
 void run_in_parallel(size_t task_count, absl::FunctionRef<void(size_t)> run_task) {
   constexpr size_t kMaxThreadCount = 8;
-  const size_t thread_count = std::min<size_t>({task_count, std::thread::hardware_concurrency(), kMaxThreadCount});
+  const size_t thread_count =
+      std::min<size_t>({task_count, std::thread::hardware_concurrency(), kMaxThreadCount});
   std::atomic<size_t> next_index = 0;
   const auto run_tasks = [&] {
     for (size_t index = next_index++; index < task_count; index = next_index++) run_task(index);

@@ -291,17 +291,19 @@ DeferredBytes Engine::take_snapshot() const {
     ArchiveWriter archive(options);
     serialize_options(archive, implementation_->get_options());
   });
-  return [options = SharedBytes(std::move(options)), save_state = implementation_->take_snapshot()]() mutable {
-    const ByteChain state = save_state();
-    uint32_t checksum = compute_crc32c(options.get_view());
-    for (const SharedBytes& piece : state.get_pieces()) checksum = compute_crc32c(piece.get_view(), checksum);
-    Bytes header;
-    ByteWriter(header).write_fixed(std::array{kCaptureLogVersion, checksum});
-    ByteChain checkpoint = SharedBytes(std::move(header));
-    checkpoint.append_piece(options);
-    checkpoint.append_chain(state);
-    return checkpoint;
-  };
+  return
+      [options = SharedBytes(std::move(options)), save_state = implementation_->take_snapshot()]() mutable {
+        const ByteChain state = save_state();
+        uint32_t checksum = compute_crc32c(options.get_view());
+        for (const SharedBytes& piece : state.get_pieces())
+          checksum = compute_crc32c(piece.get_view(), checksum);
+        Bytes header;
+        ByteWriter(header).write_fixed(std::array{kCaptureLogVersion, checksum});
+        ByteChain checkpoint = SharedBytes(std::move(header));
+        checkpoint.append_piece(options);
+        checkpoint.append_chain(state);
+        return checkpoint;
+      };
 }
 
 StatusOr<std::unique_ptr<Engine>> Engine::restore_checkpoint(std::string_view checkpoint) {

@@ -4,7 +4,8 @@
 
 namespace callcap {
 
-void ArchiveWriter::write_parts(size_t part_count, absl::FunctionRef<void(size_t, ArchiveWriter&)> write_part) {
+void ArchiveWriter::write_parts(size_t part_count,
+                                absl::FunctionRef<void(size_t, ArchiveWriter&)> write_part) {
   flush_buffer();
   finished_pieces_->append_piece(SharedBytes(std::exchange(output_, {})));
   std::vector<SharedBytes> parts(part_count);

@@ -126,7 +126,8 @@ class ArchiveWriter {
     for (size_t rest = container.size(); rest > 0; rest -= std::min(rest, kElementsPerPart))
       bounds.push_back(std::next(bounds.back(), std::min(rest, kElementsPerPart)));
     write_parts(bounds.size() - 1, [&](size_t index, ArchiveWriter& archive) {
-      for (auto element = bounds[index]; element != bounds[index + 1]; ++element) archive.write_value(*element);
+      for (auto element = bounds[index]; element != bounds[index + 1]; ++element)
+        archive.write_value(*element);
     });
   }
   void write_parts(size_t part_count, absl::FunctionRef<void(size_t, ArchiveWriter&)> write_part);

@@ -134,8 +134,9 @@ struct PacketSelection {
       scatter->scatter_log();
     }
     for (auto& [stream, builder] : builders) {
-      saved.push_back({stream, slice, std::move(builder.tracks.front()),
-                       std::string(as_text(builder.payloads.take_payloads().concatenate_pieces().get_view()))});
+      saved.push_back(
+          {stream, slice, std::move(builder.tracks.front()),
+           std::string(as_text(builder.payloads.take_payloads().concatenate_pieces().get_view()))});
     }
     Bytes bytes;
     ArchiveWriter{bytes}(saved);
@@ -408,7 +409,7 @@ DeferredBytes SliceCutter::save_packets(Timestamp now, size_t byte_limit) const 
     }
     byte_limit -= std::exchange(size->second, 0);
     scatter->set_builder(index, keys[index], builders.emplace_back(track.stream, FragmentBuilder{}).second,
-                        LogScatter::Role::kDeferred);
+                         LogScatter::Role::kDeferred);
   }
   return result;
 }

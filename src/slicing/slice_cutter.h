@@ -39,8 +39,8 @@ class SliceCutter {
   size_t get_retained_byte_count() const { return deferred_.get_retained_byte_count(); }
 
   void serialize(auto& archive) { archive(deferred_); }
-  // Selects the undecided packets for a checkpoint at `now`, as far as they fit in `byte_limit`. The result is
-  // the archive of their std::vector<SavedTrack>.
+  // Selects the undecided packets for a checkpoint at `now`, as far as they fit in `byte_limit`. The result
+  // is the archive of their std::vector<SavedTrack>.
   DeferredBytes save_packets(Timestamp now, size_t byte_limit) const;
   // Call it after the engine was read from an archive, with all its streams.
   void resume_from_checkpoint(Timestamp now, std::span<const StreamId> streams, std::span<SavedTrack> saved);

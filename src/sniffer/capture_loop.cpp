@@ -98,7 +98,7 @@ Task<> CaptureLoop::run_capture() {
         metadata.MergeFrom(progress);
         add_missing_cursors(polled.peer_updates, metadata);
         if (sum_sizes(polled.batch->payload_pieces) < options_.min_background_size)
-        encoded_batch = encode_batch(metadata, polled.batch->payload_pieces);
+          encoded_batch = encode_batch(metadata, polled.batch->payload_pieces);
       }
       polled.busy_time = loop.get_monotonic_time() - start;
       return polled;
@@ -249,8 +249,9 @@ Task<> CaptureLoop::wait_for_encoding() {
 
 Task<> CaptureLoop::write_batch(CapturedBatch batch, SharedBytes encoded_batch, Future<BatchWrites> writes) {
   if (encoded_batch.empty()) {
-    encoded_batch = co_await run_in_worker(context_.loop, WorkerPool::kBatches,
-                                           [&] { return encode_batch(batch.metadata, batch.payload_pieces); });
+    encoded_batch = co_await run_in_worker(context_.loop, WorkerPool::kBatches, [&] {
+      return encode_batch(batch.metadata, batch.payload_pieces);
+    });
   }
   writes.set_value(appender_.write_batch(batch.metadata, std::move(encoded_batch), batch.is_deferrable));
   // Files are removed after a batch that records the progress, so that a restart does not look for them.
@@ -281,12 +282,14 @@ Task<> CaptureLoop::save_checkpoint() {
     return crash_guard_.run_step(kLiveInputPosition, [this] { return capture_.take_snapshot(); });
   });
   add_log_state(checkpoint);
-  const size_t estimated_size = kCheckpointBytesPerEntry * (statistics_.active_stream_count + statistics_.leg_count);
+  const size_t estimated_size =
+      kCheckpointBytesPerEntry * (statistics_.active_stream_count + statistics_.leg_count);
   if (std::max(estimated_size, appender_.get_checkpoint_size()) >= options_.min_background_size) {
     appender_.start_overlap(std::move(checkpoint));
   } else {
     co_await wait_for_encoding();
-    appender_.start_file(co_await run_while_draining([&] { return encode_checkpoint(std::move(checkpoint)); }));
+    appender_.start_file(
+        co_await run_while_draining([&] { return encode_checkpoint(std::move(checkpoint)); }));
   }
 
   const Timestamp end = context_.loop.get_monotonic_time();
@@ -405,7 +408,8 @@ void CaptureLoop::report_metrics(pb::NodeStatus& status) const {
       statistics_.buffered_byte_count);
   add("unstored_bytes", "Fragment bytes that wait for a store node.", publisher_.get_unstored_size());
   add("log_bytes", "Size of the retained capture log.", log_.get_size());
-  add("checkpoint_bytes", "Size of the call state in the latest checkpoint.", appender_.get_checkpoint_size());
+  add("checkpoint_bytes", "Size of the call state in the latest checkpoint.",
+      appender_.get_checkpoint_size());
   add("checkpoint_seconds", "Time for which the latest checkpoint stopped the engine.",
       to_seconds(checkpoint_duration_));
   add("read_pause_seconds", "Longest time in the last minute in which the engine read no ring.",

@@ -34,7 +34,7 @@ class CaptureLoop {
   // Committing a batch releases its ring space, acknowledges its peer updates and submits its output.
   struct UncommittedBatch {
     Future<BatchWrites> writes;  // Ready once the batch is encoded.
-    Timestamp appended_at = 0;  // Monotonic.
+    Timestamp appended_at = 0;   // Monotonic.
     std::string ring_position;
     size_t peer_update_count = 0;
     BatchOutput output;
@@ -72,7 +72,7 @@ class CaptureLoop {
   LogAppender appender_{context_.loop, log_, mirror_};
   LogPublisher publisher_;
   std::optional<EngineSnapshot> first_checkpoint_;  // Of a new log, until it is written.
-  LiveCapture capture_;                       // Used by the capture job only.
+  LiveCapture capture_;                             // Used by the capture job only.
   SpillWriter spill_;
   AdmissionController admission_controller_;
 

@@ -18,7 +18,8 @@ constexpr size_t kMaxFrameInputSize = size_t{4} << 20;
 
 Bytes compress_frame(ByteView input) {
   const Buffer buffer(ZSTD_compressBound(input.size()));
-  const size_t size = ZSTD_compress(buffer.data(), buffer.size(), input.data(), input.size(), kCompressionLevel);
+  const size_t size =
+      ZSTD_compress(buffer.data(), buffer.size(), input.data(), input.size(), kCompressionLevel);
   CALLCAP_CHECK(!ZSTD_isError(size));
   return {buffer.data(), buffer.data() + size};
 }

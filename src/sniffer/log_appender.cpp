@@ -43,7 +43,8 @@ void LogAppender::start_overlap(EngineSnapshot snapshot) {
   const uint64_t sequence = snapshot.metadata.sequence();
   const Timestamp time = snapshot.metadata.end_time();
   auto encode = [owned = std::move(snapshot)]() mutable { return encode_checkpoint(std::move(owned)); };
-  overlap_ = {sequence, time, start_task(loop_, run_in_worker(loop_, WorkerPool::kBatches, std::move(encode)))};
+  overlap_ = {sequence, time,
+              start_task(loop_, run_in_worker(loop_, WorkerPool::kBatches, std::move(encode)))};
 }
 
 Timestamp LogAppender::get_pending_checkpoint_time() const {
@@ -57,7 +58,8 @@ BatchWrites LogAppender::write_batch(const pb::BatchMetadata& metadata, SharedBy
   } else if (overlap_ && metadata.sequence() > overlap_->sequence) {
     const Overlap overlap = *std::exchange(overlap_, std::nullopt);
     start_file(overlap.checkpoint.get_value());
-    for (const auto& [repeated, bytes] : overlap.batches) append_chunk(repeated, bytes, /*is_deferrable=*/false);
+    for (const auto& [repeated, bytes] : overlap.batches)
+      append_chunk(repeated, bytes, /*is_deferrable=*/false);
     // The file is unreadable without this batch.
     is_deferrable = false;
   }

@@ -28,14 +28,15 @@ EncodedCheckpoint encode_checkpoint(EngineSnapshot snapshot);
 // and destroyed after the loop has stopped.
 class LogAppender {
  public:
-  LogAppender(EventLoop& loop, LocalLog& log, MirrorSender& mirror) : loop_(loop), log_(log), mirror_(mirror) {}
+  LogAppender(EventLoop& loop, LocalLog& log, MirrorSender& mirror)
+      : loop_(loop), log_(log), mirror_(mirror) {}
 
   // For the end of the slice that contains `time`.
   bool is_checkpoint_due(Timestamp time) const;
   // Call it after the batch that `checkpoint` follows.
   void start_file(const EncodedCheckpoint& checkpoint);
-  // Encodes a checkpoint in the background. Later batches continue the current file until the first one without
-  // a pending_checkpoint_time, which starts the next file with the checkpoint and their repetition.
+  // Encodes a checkpoint in the background. Later batches continue the current file until the first one
+  // without a pending_checkpoint_time, which starts the next file with the checkpoint and their repetition.
   void start_overlap(EngineSnapshot snapshot);
   // The value of that field for the next batch.
   Timestamp get_pending_checkpoint_time() const;

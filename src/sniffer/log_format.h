@@ -43,7 +43,8 @@ StatusOr<LogBatch> decode_batch(const SharedBytes& bytes);
 // Reads the batches of one file in order.
 class BatchReader {
  public:
-  // Fails unless the file starts with an intact checkpoint, and continues after its overlap with the previous file.
+  // Fails unless the file starts with an intact checkpoint, and continues after its overlap with the previous
+  // file.
   static StatusOr<BatchReader> open_file(Disk& disk, const std::string& path);
   // The same for a file's `content` in memory.
   static StatusOr<BatchReader> open_content(SharedBytes content);

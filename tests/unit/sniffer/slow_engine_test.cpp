@@ -18,11 +18,13 @@ class SlowEngineTest : public SnifferClusterTest {
     node_rings.capacity = kRingCapacity;
     node_rings.max_fill = 0;
     static_cast<SimulatedLoop&>(cluster.get_node(node).get_context().loop)
-        .set_cpu_time(WorkerPool::kCapture, [=, this, &node_rings, poll_count = node_rings.engine_poll_count]() mutable {
-          if (std::exchange(poll_count, node_rings.engine_poll_count) != poll_count) return get_poll_time();
-          ++checkpoint_job_count;
-          return checkpoint_time;
-        });
+        .set_cpu_time(WorkerPool::kCapture,
+                      [=, this, &node_rings, poll_count = node_rings.engine_poll_count]() mutable {
+                        if (std::exchange(poll_count, node_rings.engine_poll_count) != poll_count)
+                          return get_poll_time();
+                        ++checkpoint_job_count;
+                        return checkpoint_time;
+                      });
   }
 
   void start_with_slow_checkpoints(const std::string& node) {
