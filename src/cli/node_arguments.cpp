@@ -15,6 +15,9 @@
 namespace callcap {
 namespace {
 
+// Admits about as many calls as one capture thread can carry.
+constexpr uint64_t kMaxDefaultMemoryBudget = uint64_t{16} << 30;
+
 StatusOr<Endpoint> parse_listen_endpoint(std::string_view option, const std::string& text) {
   if (const std::optional<Endpoint> endpoint = parse_endpoint(text)) return *endpoint;
   return absl::InvalidArgumentError(fmt::format(
@@ -159,8 +162,11 @@ void NodeArguments::add_budget_options() {
   command_.add_option("--cpu-budget", sniffer.cpu_budget, "CPU cores for the process")
       ->type_name("CORES")
       ->check(positive);
+  sniffer.memory_budget = std::clamp(get_memory_share(), sniffer.memory_budget, kMaxDefaultMemoryBudget);
   add_size_option(command_, "--memory-budget", sniffer.memory_budget,
-                  "Packets held in memory, without the rings");
+                  "Packets held in memory, without the rings (default: a quarter of the machine's memory, "
+                  "from 8GiB to 16GiB)")
+      ->default_str("");
   add_size_option(command_, "--disk-budget", sniffer.disk_budget, "Capture log on the local disk");
   command_.add_option("--max-concurrent-calls", sniffer.max_concurrent_calls, "Calls captured at one time")
       ->type_name("N")

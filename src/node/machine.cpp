@@ -13,6 +13,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <filesystem>
 #include <fstream>
 #include <map>
 
@@ -111,6 +112,20 @@ uint64_t get_resident_memory_size() {
   uint64_t shared_page_count = 0;
   std::ifstream("/proc/self/statm") >> total_page_count >> resident_page_count >> shared_page_count;
   return (resident_page_count - shared_page_count) * getpagesize();
+}
+
+uint64_t get_memory_share() {
+  uint64_t share = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * getpagesize() / 4;
+  std::ifstream groups("/proc/self/cgroup");
+  for (std::string line; std::getline(groups, line);) {
+    if (!line.starts_with("0::")) continue;
+    for (std::filesystem::path group = line.substr(3);; group = group.parent_path()) {
+      if (uint64_t limit = 0; std::ifstream("/sys/fs/cgroup" / group.relative_path() / "memory.max") >> limit)
+        share = std::min(share, limit / 3 * 2);
+      if (!group.has_relative_path()) break;
+    }
+  }
+  return share;
 }
 
 void configure_process() {

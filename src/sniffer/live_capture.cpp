@@ -7,6 +7,11 @@ namespace {
 constexpr Duration kMaxPollInterval = 100 * kMillisecond;
 // A poll neither drains the rings nor changes the admission, so after a longer one the next reads less.
 constexpr Duration kMaxPollDuration = 250 * kMillisecond;
+// A packet stays in its ring for two to three intervals. On a busy node the interval shrinks until the rings
+// are this full, but a batch keeps this many bytes.
+constexpr double kTargetRingFill = 0.2;
+constexpr double kMinShortBatchSize = 4 << 20;
+constexpr Duration kMinPollInterval = 20 * kMillisecond;
 constexpr Duration kMinReadInterval = 10 * kMillisecond;
 // The engine allows for this delay from a packet to the effect of its filter without being told.
 constexpr Duration kNormalFilterDelay = 400 * kMillisecond;
@@ -58,7 +63,7 @@ CaptureResult LiveCapture::poll_source(const CaptureInput& input) {
   source_.update_filters(output.filter_updates);
   const bool has_backlog = is_buffered || (until < now && time_ >= until);
   // A poll that stopped at a record that the hook was still writing is repeated sooner.
-  const Duration interval = std::min(kMaxPollInterval, options_.batch_interval);
+  const Duration interval = std::min(kMaxPollInterval, poll_interval_);
   const Duration delay = has_backlog ? 0 : std::clamp(time_ + interval - now, interval / 10, interval);
   CaptureResult result{.batch_sequence = engine_.get_metadata().sequence() + 1,
                        .time = time_,
@@ -69,6 +74,10 @@ CaptureResult LiveCapture::poll_source(const CaptureInput& input) {
                        .read_pause = std::exchange(read_pause_, 0),
                        .statistics = engine_.get_engine().get_statistics(),
                        .peer_updates = std::move(output.peer_updates)};
+  const uint64_t previous_byte_count =
+      std::exchange(observed_byte_count_, result.statistics.observed_byte_count);
+  update_poll_interval(poll.ring_fill, observed_byte_count_ - previous_byte_count,
+                       time_ - previous_poll_start_);
   if (is_buffered) {
     result.moved_size = drain_->get_size();
     result.unspilled_polls = drain_->take_unspilled_polls();
@@ -122,7 +131,7 @@ void LiveCapture::apply_input(const CaptureInput& input) {
   release_position(input.committed_position);
   const Duration scaled_interval =
       read_interval_ * kMaxPollDuration / std::max(input.previous_busy_time, kMaxPollDuration / 2);
-  read_interval_ = std::min(std::max(scaled_interval, kMinReadInterval), options_.batch_interval);
+  read_interval_ = std::min(std::max(scaled_interval, kMinReadInterval), poll_interval_);
   const TimeRange filter_delay{std::exchange(previous_poll_start_, time_), input.now + monotonic_offset_};
   if (filter_delay.end - filter_delay.start > kNormalFilterDelay)
     engine.add_capture_loss({CaptureLoss::Scope::kFilterDelay, filter_delay});
@@ -193,6 +202,18 @@ void LiveCapture::add_observations(std::span<Observation> observations) {
   }
   engine_.get_engine().add_observations(observations);
   observation_count_ += observations.size();
+}
+
+void LiveCapture::update_poll_interval(double ring_fill, uint64_t read_size, Duration read_duration) {
+  // Small steps follow the load, and not the bursts of one slice.
+  const Duration stepped =
+      poll_interval_ + (ring_fill > kTargetRingFill ? -poll_interval_ : poll_interval_) / 16;
+  const double size_limited =
+      read_size == 0 ? kMaxPollInterval : kMinShortBatchSize * read_duration / read_size;
+  const Duration interval = std::max({stepped, static_cast<Duration>(size_limited), kMinPollInterval});
+  // A configured interval above the default asks for few syncs.
+  poll_interval_ = options_.batch_interval > kMaxPollInterval ? options_.batch_interval
+                                                              : std::min(interval, options_.batch_interval);
 }
 
 void LiveCapture::record_read() {

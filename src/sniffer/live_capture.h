@@ -91,6 +91,7 @@ class LiveCapture {
   void finish_poll(const PollResult& poll, Timestamp until);
   void add_observations(std::span<Observation> observations);
   void record_read();
+  void update_poll_interval(double ring_fill, uint64_t read_size, Duration read_duration);
   void update_offset();
   CapturedBatch finish_batch(std::string ring_position);
 
@@ -111,6 +112,8 @@ class LiveCapture {
   Timestamp half_rate_end_ = 0;  // The latest decrease of the offset is absorbed at this time.
   Timestamp last_call_time_ = engine_.get_metadata().sequence() > 0 ? time_ : 0;
   Duration read_interval_ = options_.batch_interval;  // For get_poll_limit.
+  Duration poll_interval_ = options_.batch_interval;  // Shorter while batches would fill the rings.
+  uint64_t observed_byte_count_ = 0;
   Timestamp previous_poll_start_ = time_;
   std::string batch_position_;      // Of the latest batch.
   bool are_rings_filling_ = false;  // At the end of the latest batch, which was read from the source.

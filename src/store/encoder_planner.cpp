@@ -15,9 +15,6 @@ constexpr Duration kQueryTimeout = 5 * kSecond;
 constexpr size_t kMaxDirectPeerCount = 8;
 constexpr int64_t kMaxReusedSliceCount = 12;
 
-// A node with this many, such as a relay with 1,250 calls, leaves the encoding to others.
-constexpr size_t kBusyTrackCount = 5000;
-
 // A node with more peers, or else with more tracks, has payloads that the others lack. `weight` is at
 // least 1.
 constexpr uint32_t make_rank(size_t peer_count, size_t weight) {
@@ -91,7 +88,6 @@ Task<EncoderPlanner::Placement> EncoderPlanner::place_fragment(uint64_t placemen
     }
     call.has_srtp_keys |= !origin.srtp_keys.empty();
     call.rtp_track_count += peers.size();
-    plan->rtp_track_count += peers.size();
     for (const std::string& peer : peers) {
       if (!peer.empty()) call.peers.insert(peer);
     }
@@ -112,7 +108,6 @@ Task<EncoderPlanner::Placement> EncoderPlanner::place_fragment(uint64_t placemen
 
 Task<> EncoderPlanner::complete_plan(std::shared_ptr<Plan> plan) {
   co_await sleep_for(context_.loop, 0);
-  if (plan->rtp_track_count >= kBusyTrackCount) plan->can_encode = false;
   plan->advance_stage(Plan::Stage::kRanked);
   plan_added_.notify_all();
   KeysByPeer keys;

@@ -56,7 +56,6 @@ class EncoderPlanner {
 
     int64_t slice = 0;
     bool can_encode = false;
-    size_t rtp_track_count = 0;
     absl::flat_hash_map<uint64_t, Call> calls;  // By placement key.
     std::map<std::string, PeerRanks> peer_ranks;
     Stage stage = Stage::kCollecting;

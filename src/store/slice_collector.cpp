@@ -25,11 +25,13 @@ Task<StatusOr<pb::WriteFragmentsResponse>> SliceCollector::write_fragments(
   CO_ASSIGN_OR_RETURN(
       std::vector<SerializedFragment> contents,
       take_fragments(std::move(request.attachments), request.piece_counts, body.placement_keys_size()));
-  if (statistics_.buffered_size + size > kMaxBufferedSize) {
+  // This node's own fragments are not copied, and its memory budget bounds them.
+  const size_t copied_size = body.sender() == context_.name ? 0 : size;
+  if (statistics_.buffered_size + copied_size > kMaxBufferedSize) {
     co_return absl::ResourceExhaustedError(
         fmt::format("{} MiB of fragments are waiting to be stored", statistics_.buffered_size >> 20));
   }
-  statistics_.buffered_size += size;
+  statistics_.buffered_size += copied_size;
   statistics_.received_size += size;
   for (const pb::CallKeys& keys : body.srtp_keys())
     srtp_keys_.merge_keys(keys.placement_key(), body.slice(), from_proto(keys));
@@ -55,7 +57,7 @@ Task<StatusOr<pb::WriteFragmentsResponse>> SliceCollector::write_fragments(
     if (outcome == FragmentOutcome::kUnrestored)
       response.add_unrestored_indexes(response.locations_size() - 1);
   }
-  statistics_.buffered_size -= size;
+  statistics_.buffered_size -= copied_size;
   // A holder's or the catalog's Unavailable would make the sender suspect this node.
   if (!status.ok()) co_return absl::AbortedError(status.message());
   co_return response;

@@ -120,6 +120,44 @@ TEST(LiveCaptureTest, UnmatchedOverflowLosesMediaUntilNewRingsHaveTheirFilters) 
   EXPECT_EQ(losses[0].range().end(), kStartTime + 2 * kPollInterval);
 }
 
+// Has one frame of `frame_size` bytes per millisecond. Its ring holds `capacity`, and keeps two polls.
+class BulkSource final : public OverflowingSource {
+ public:
+  BulkSource(size_t frame_size, Duration capacity) : frame_(frame_size), capacity_(capacity) {}
+
+  PollResult poll_packets(Timestamp until, const Consumer& consumer) override {
+    const Timestamp start = position_;
+    for (; position_ < until; position_ += kMillisecond) {
+      Observation observation{.time = position_, .frame = frame_};
+      consumer({&observation, 1});
+    }
+    return {.watermark = until, .ring_fill = 2.0 * (until - start) / capacity_};
+  }
+
+ private:
+  const Bytes frame_;
+  const Duration capacity_;
+  Timestamp position_ = kStartTime;
+};
+
+// Returns the mean interval between polls in the third and fourth second.
+Duration measure_poll_interval(BulkSource source) {
+  FixedClock clock;
+  LiveCapture capture(source, clock,
+                      LoggedEngine({.node = "relay"}, std::make_shared<Topology>(), make_first_batch()), {},
+                      {}, {.batch_interval = kPollInterval});
+  int poll_count = 0;
+  for (Timestamp now = kStartTime; now<kStartTime + 4 * kSecond; poll_count += now> kStartTime + 2 * kSecond)
+    now = capture.poll_source({.now = now}).next_poll_time;
+  return 2 * kSecond / poll_count;
+}
+
+TEST(LiveCaptureTest, PollIntervalShrinksOnlyIfLargeBatchesFillTheRings) {
+  EXPECT_NEAR(measure_poll_interval({500'000, 450 * kMillisecond}), 45 * kMillisecond, 5 * kMillisecond);
+  EXPECT_NEAR(measure_poll_interval({500'000, 3 * kSecond}), kPollInterval, 6 * kMillisecond);
+  EXPECT_NEAR(measure_poll_interval({20'000, 450 * kMillisecond}), kPollInterval, 6 * kMillisecond);
+}
+
 TEST(LiveCaptureTest, PollsOfASaturatedEngineStayShort) {
   OverflowingSource source;
   FixedClock clock;

@@ -139,14 +139,14 @@ TEST_F(DataPathTest, RequestsPayloadThatChangedBetweenNodes) {
   expect_one_block_per_slice(1, 1);
 }
 
-TEST_F(DataPathTest, BusyRelayLeavesTheEncodingToItsPeer) {
+TEST_F(DataPathTest, BusyRelayEncodesItsCalls) {
   const std::vector<Fragment> fragments = make_fragments(2, cluster.run_until_emission());
   FragmentOrigin origin{true, list_rtp_routes(fragments[0].tracks)};
   origin.rtp_routes.resize(8000, origin.rtp_routes[0]);
   cluster.start_write(fragments[0], origin);
   start_writes({fragments[1]});
   expect_one_block_per_slice(1, 0);
-  EXPECT_EQ(get_block_count(2), 1);
+  EXPECT_EQ(get_block_count(1), 1);
   EXPECT_EQ(cluster.sum_metric("store_packed_fragments_total"), 1);
 }
 
