@@ -25,13 +25,15 @@ MAX_GROWTH_RATIO = 1.15
 def measure_resources(cluster: Cluster) -> dict[str, float]:
     directories = [node.data_directory for node in cluster.nodes.values()]
     processes = [Path(f"/proc/{node.get_pid()}") for node in cluster.nodes.values()]
+    metrics = {name: cluster.get_metrics(name) for name in cluster.nodes}
     return {
         "disk_mb": measure_disk_bytes(directories) / 1e6,
         "index_disk_mb": measure_disk_bytes(directory / "index" for directory in directories) / 1e6,
         "file_count": sum(len(list(directory.rglob("*"))) for directory in directories),
         "descriptor_count": sum(len(list((process / "fd").iterdir())) for process in processes),
         "thread_count": sum(len(list((process / "task").iterdir())) for process in processes),
-        **{f"{name}_mb": cluster.get_metrics(name)["process_memory_bytes"] / 1e6 for name in cluster.nodes},
+        **{f"{name}_mb": values["process_memory_bytes"] / 1e6 for name, values in metrics.items()},
+        **{f"{name}_heap_mb": values["process_heap_bytes"] / 1e6 for name, values in metrics.items()},
     }
 
 

@@ -20,6 +20,9 @@
 #include "base/file_descriptor.h"
 #include "capture/netlink_attributes.h"
 
+extern "C" [[gnu::weak]] int mallctl(const char* name, void* result, size_t* result_size, void* value,
+                                     size_t value_size);
+
 namespace callcap {
 namespace {
 
@@ -112,6 +115,16 @@ uint64_t get_resident_memory_size() {
   uint64_t shared_page_count = 0;
   std::ifstream("/proc/self/statm") >> total_page_count >> resident_page_count >> shared_page_count;
   return (resident_page_count - shared_page_count) * getpagesize();
+}
+
+uint64_t get_heap_size() {
+  if (!mallctl) return 0;
+  uint64_t epoch = 1;
+  mallctl("epoch", nullptr, nullptr, &epoch, sizeof(epoch));  // Refreshes the statistics.
+  size_t heap_size = 0;
+  size_t result_size = sizeof(heap_size);
+  mallctl("stats.allocated", &heap_size, &result_size, nullptr, 0);
+  return heap_size;
 }
 
 uint64_t get_memory_share() {

@@ -17,6 +17,8 @@ StatusOr<std::set<IpAddress>> list_interface_addresses(const std::vector<std::st
 Duration get_process_cpu_time();
 // Excludes the capture rings and mapped files.
 uint64_t get_resident_memory_size();
+// Of the live allocations, without the pooled packet buffers. 0 in a build without jemalloc.
+uint64_t get_heap_size();
 // Returns a quarter of the machine's memory, up to two thirds of the limit of this process's cgroup v2.
 uint64_t get_memory_share();
 

@@ -331,6 +331,8 @@ class Node {
                to_seconds(get_process_cpu_time()));
     add_metric(status, "process_memory_bytes", "Resident memory of the process, without the capture rings.",
                get_resident_memory_size());
+    add_metric(status, "process_heap_bytes", "Allocated memory, without the pooled packet buffers.",
+               get_heap_size());
     certificate_renewer_->report_status(status);
     if (!credentials_.roles && !options_.is_standalone) {
       raise_alert(
