@@ -117,6 +117,7 @@ def print_rows(cluster: LoopbackCluster, start_seconds: float, arguments: argpar
             f"{second:9}{count / seconds / 1e3:9.0f}",
             *(f"{value:8.2f}" for value in (sent_size / max(1, wire_size), *cores)),
             *(f"{metrics.get(name, 0) * factor:8.0f}" for _, name, factor in COLUMNS),
+            *sample.nodes[arguments.node]["problems"],
             flush=True,
         )
         previous, previous_cpu = sample, cpu

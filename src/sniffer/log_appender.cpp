@@ -7,7 +7,7 @@ namespace {
 
 // A file ends with the first slice at which it is this many times larger than its checkpoint, or this old.
 // That bounds both the cost of checkpoints and the replay before a restarted sniffer reads its rings.
-constexpr uint64_t kFileToCheckpointRatio = 4;
+constexpr uint64_t kFileToCheckpointRatio = 8;
 constexpr uint64_t kMinFileSize = uint64_t{128} << 20;
 constexpr Duration kMaxFileDuration = 30 * kSecond;
 
