@@ -13,7 +13,6 @@
 
 #include <algorithm>
 #include <csignal>
-#include <filesystem>
 #include <fstream>
 #include <map>
 
@@ -127,13 +126,14 @@ uint64_t get_heap_size() {
   return heap_size;
 }
 
-uint64_t get_memory_share() {
+uint64_t get_memory_share(const std::filesystem::path& root) {
   uint64_t share = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * getpagesize() / 4;
-  std::ifstream groups("/proc/self/cgroup");
+  std::ifstream groups(root / "proc/self/cgroup");
   for (std::string line; std::getline(groups, line);) {
     if (!line.starts_with("0::")) continue;
     for (std::filesystem::path group = line.substr(3);; group = group.parent_path()) {
-      if (uint64_t limit = 0; std::ifstream("/sys/fs/cgroup" / group.relative_path() / "memory.max") >> limit)
+      if (uint64_t limit = 0;
+          std::ifstream(root / "sys/fs/cgroup" / group.relative_path() / "memory.max") >> limit)
         share = std::min(share, limit / 3 * 2);
       if (!group.has_relative_path()) break;
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <set>
 
 #include "base/address.h"
@@ -20,7 +21,8 @@ uint64_t get_resident_memory_size();
 // Of the live allocations, without the pooled packet buffers. 0 in a build without jemalloc.
 uint64_t get_heap_size();
 // Returns a quarter of the machine's memory, up to two thirds of the limit of this process's cgroup v2.
-uint64_t get_memory_share();
+// `root` contains proc and sys.
+uint64_t get_memory_share(const std::filesystem::path& root = "/");
 
 // Raises the limit on open files, ignores SIGPIPE, makes new files private and requests huge pages for the
 // code.
