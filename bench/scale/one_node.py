@@ -18,7 +18,7 @@ from tools.harness.program import report_progress, run_program
 from tools.harness.traffic import get_topology, run_traffic_command
 
 INDEX_NODE_COUNT = 3
-CALLS_PER_GENERATOR_THREAD = 4000
+CALLS_PER_GENERATOR_THREAD = 2500
 SENT_SIZE_METRICS = ("rpc_data_bytes_total", "rpc_control_bytes_total")
 # Each has a heading, a metric and a factor.
 COLUMNS = (

@@ -5,11 +5,14 @@
 
 #include <fstream>
 
+#include "support/temporary_directory.h"
+
 namespace callcap {
 namespace {
 
 TEST(MachineTest, MemoryShareFollowsTheLowestLimitOfTheEnclosingGroups) {
-  const auto root = std::filesystem::path(testing::TempDir()) / ("machine-" + std::to_string(getpid()));
+  const TemporaryDirectory directory;
+  const std::filesystem::path root = directory.get_path();
   const auto write_file = [&](const char* path, const char* text) {
     std::filesystem::create_directories((root / path).parent_path());
     std::ofstream(root / path) << text;
@@ -21,7 +24,6 @@ TEST(MachineTest, MemoryShareFollowsTheLowestLimitOfTheEnclosingGroups) {
   EXPECT_EQ(get_memory_share(root), 6'000'000);
   write_file("sys/fs/cgroup/system.slice/memory.max", "3000000\n");
   EXPECT_EQ(get_memory_share(root), 2'000'000);
-  std::filesystem::remove_all(root);
 }
 
 }  // namespace
