@@ -34,7 +34,7 @@ bool is_complete_replay(const Stream& filtered, const Stream& stream, const Stre
 
 void FilterManager::capture_endpoint(const Endpoint& endpoint, const LegId& leg, Timestamp start) {
   const auto [entry, is_new] = installation_times_.try_emplace(endpoint, get_update_time());
-  if (is_new) state_.output.filter_updates.push_back({FilterUpdate::Action::kCapture, endpoint});
+  if (is_new) emit_capture_filter(endpoint);
   has_had_filter_ = true;
   const TimeRange range = {start, entry->second + kFilterLatency};
   if (range.is_empty()) return;
@@ -152,15 +152,19 @@ void FilterManager::remove_unused_filters() {
       continue;
     }
     state_.output.filter_updates.push_back({FilterUpdate::Action::kRemoveCapture, entry->first});
+    captured_endpoints_.erase(entry->first);
     entry = installation_times_.erase(entry);
   }
   next_checked_endpoint_ = entry == installation_times_.end() ? Endpoint{} : entry->first;
 }
 
 void FilterManager::emit_all_filters() {
-  for (const auto& [endpoint, time] : installation_times_) {
-    state_.output.filter_updates.push_back({FilterUpdate::Action::kCapture, endpoint});
-  }
+  for (const auto& [endpoint, time] : installation_times_) emit_capture_filter(endpoint);
+}
+
+void FilterManager::emit_capture_filter(const Endpoint& endpoint) {
+  captured_endpoints_.insert(endpoint);
+  state_.output.filter_updates.push_back({FilterUpdate::Action::kCapture, endpoint});
 }
 
 void FilterManager::update_shed_filter(Stream& stream) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "correlate/engine_state.h"
 
@@ -19,7 +20,7 @@ class FilterManager {
   void add_unannounced_port(const MediaBinding& offer, const TimeRange& range);
   // Does so for `slice` and each open offer, whose end the node may miss.
   void add_open_offers(const TimeRange& slice);
-  bool is_captured(const Endpoint& endpoint) const { return installation_times_.contains(endpoint); }
+  bool is_captured(const Endpoint& endpoint) const { return captured_endpoints_.contains(endpoint); }
   bool is_matched(const StreamKey& key) const {
     return is_captured(key.source) || is_captured(key.destination);
   }
@@ -34,6 +35,7 @@ class FilterManager {
   Timestamp get_reported_until() const;
   // Call it at every tick. It checks each filter about once per slice.
   void remove_unused_filters();
+  // Call it after the manager was read from an archive.
   void emit_all_filters();
 
   // Installs, renews or removes the shed filter of `stream`. Call it every second.
@@ -69,10 +71,13 @@ class FilterManager {
   bool can_have_hidden_packets(const ShedOverlap& overlap) const;
   bool would_hide_other_call(const Stream& stream) const;
   bool is_endpoint_in_use(const Endpoint& endpoint) const;
+  void emit_capture_filter(const Endpoint& endpoint);
   void emit_shed_filter(Stream& stream, bool is_installed);
 
   EngineState& state_;
   absl::btree_map<Endpoint, Timestamp> installation_times_;
+  // Its keys, because every stream is looked up once per slice.
+  absl::flat_hash_set<Endpoint> captured_endpoints_;
   bool has_had_filter_ = false;  // False on a node that only forwards offers.
   Endpoint next_checked_endpoint_;
   std::vector<Exposure> exposures_;

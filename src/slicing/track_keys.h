@@ -18,14 +18,14 @@ class TrackKeyAllocator {
   // Call it in the order of the tracks' first packets.
   uint32_t allocate_key(const StreamKey& stream) {
     const uint64_t hash = hash_bytes(std::bit_cast<std::array<uint8_t, sizeof(StreamKey)>>(stream));
-    for (uint32_t& attempt_count = attempt_counts_[hash];;) {
-      const uint32_t key = 2 * (hash_integer(attempt_count++, hash) % log_format::kMaxTrackCount);
+    for (uint32_t attempt = 0;; attempt = ++attempt_counts_[hash]) {
+      const uint32_t key = 2 * (hash_integer(attempt, hash) % log_format::kMaxTrackCount);
       if (keys_.insert(key).second) return key;
     }
   }
 
  private:
-  absl::flat_hash_map<uint64_t, uint32_t> attempt_counts_;  // By hash of the stream's key.
+  absl::flat_hash_map<uint64_t, uint32_t> attempt_counts_;  // Of retries, by hash of the stream's key.
   absl::flat_hash_set<uint32_t> keys_;
 };
 
