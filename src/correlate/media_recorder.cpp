@@ -128,10 +128,14 @@ void MediaRecorder::predict_slots(std::span<const Observation> observations, uin
     if (slots[index] == kNoIndex) continue;
     const auto* stream = reinterpret_cast<const uint8_t*>(&state_.streams.get_slot(slots[index]).last_time);
     __builtin_prefetch(stream, 1);
-    __builtin_prefetch(stream + 64, 1);
+    __builtin_prefetch(stream + kCacheLineSize, 1);
   }
   for (const uint32_t slot : std::span(slots, observations.size())) {
-    if (slot != kNoIndex) log_.prefetch_track(state_.streams.get_slot(slot).rtp_track);
+    if (slot == kNoIndex) continue;
+    const Stream& stream = state_.streams.get_slot(slot);
+    log_.prefetch_track(stream.rtp_track);
+    if (stream.header_size > PacketState::kPrefetchedHeaderSize)
+      prefetch_line(stream.header.data(), PacketState::kPrefetchedHeaderSize);
   }
 }
 

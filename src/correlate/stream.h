@@ -9,26 +9,29 @@
 #include "correlate/fax_statistics.h"
 #include "correlate/stream_statistics.h"
 #include "slicing/log_format.h"
+#include "slicing/prefetch.h"
 
 namespace callcap {
 
 inline constexpr uint32_t kNoIndex = UINT32_MAX;
 
-// With the last fields of StreamHistory, these are all that an RTP packet uses. With an IPv4 header, they
-// occupy two cache lines.
+// With the last fields of StreamHistory, these are all that an RTP packet uses. Their order avoids padding.
 struct PacketState : StreamHistory {
+  // The two cache lines that start at `last_time` include this much of `header`.
+  static constexpr size_t kPrefetchedHeaderSize = 56;
+
+  uint8_t header_size = 0;
   uint16_t tick_duration = 125 << 8;  // Of the RTP clock, in 1/256 microseconds.
   uint16_t recent_position = 0;       // Of the previous packet in the CopyDetector.
   uint16_t range_packet_count = 0;    // Saturates.
-  log_format::PrefixPredictor predictor;
-  uint32_t rtp_track = kNoIndex;     // In the slice of `last_time`.
-  uint32_t origin_index = kNoIndex;  // The stream that the previous packet was a copy of.
-  uint32_t scaled_jitter = 0;        // In 1/16 microseconds.
-  uint8_t header_size = 0;
   uint8_t ip_offset = 0;
   bool needs_new_range = true;
-  bool needs_shed_filter = false;                            // Some range belongs to a shed call.
+  uint32_t rtp_track = kNoIndex;  // In the slice of `last_time`.
+  log_format::PrefixPredictor predictor;
+  uint32_t origin_index = kNoIndex;                          // The stream that the previous packet was a copy of.
+  uint32_t scaled_jitter = 0;                                // In 1/16 microseconds.
   std::array<uint8_t, log_format::kMaxHeaderSize> header{};  // The template of `rtp_track`.
+  bool needs_shed_filter = false;                            // Some range belongs to a shed call.
 
   void serialize(auto& archive) {
     archive(static_cast<StreamHistory&>(*this), predictor, rtp_track, origin_index, scaled_jitter,
@@ -36,6 +39,13 @@ struct PacketState : StreamHistory {
             needs_shed_filter, header);
   }
 };
+
+// One more cache miss per packet costs 70 ns (journal/cpu-per-observation.md).
+#pragma clang diagnostic push
+#pragma clang diagnostic ignored "-Winvalid-offsetof"
+static_assert(offsetof(PacketState, header) + PacketState::kPrefetchedHeaderSize ==
+              offsetof(PacketState, last_time) + 2 * kCacheLineSize);
+#pragma clang diagnostic pop
 
 struct Stream : PacketState {
   uint32_t header_hash = 0;  // The key of the stream in the index of StreamTable::find_slot.

@@ -5,6 +5,7 @@
 
 namespace callcap {
 
+inline constexpr size_t kCacheLineSize = 64;
 inline constexpr size_t kSequentialPrefetchDistance = 2048;
 
 // Prefetches the cache line at `offset` from `base`, which need not be valid memory.
