@@ -28,8 +28,8 @@ struct PacketState : StreamHistory {
   bool needs_new_range = true;
   uint32_t rtp_track = kNoIndex;  // In the slice of `last_time`.
   log_format::PrefixPredictor predictor;
-  uint32_t origin_index = kNoIndex;                          // The stream that the previous packet was a copy of.
-  uint32_t scaled_jitter = 0;                                // In 1/16 microseconds.
+  uint32_t origin_index = kNoIndex;  // The stream that the previous packet was a copy of.
+  uint32_t scaled_jitter = 0;        // In 1/16 microseconds.
   std::array<uint8_t, log_format::kMaxHeaderSize> header{};  // The template of `rtp_track`.
   bool needs_shed_filter = false;                            // Some range belongs to a shed call.
 

@@ -150,7 +150,8 @@ CaptureInput CaptureLoop::prepare_input() {
                      .peer_updates = inbox_.take_updates(),
                      .committed_position = commit_batches(now),
                      .is_checkpoint_due = is_checkpoint_due(),
-                     .is_isolated = outbox_.is_isolated()};
+                     .is_isolated = outbox_.is_isolated(),
+                     .has_two_copies = log_.get_write_status().ok() && mirror_.has_working_mirror()};
   if (auto topology = context_.membership.get_view()->get_topology(); topology != topology_) {
     input.topology = topology_ = std::move(topology);
   }

@@ -14,6 +14,9 @@ constexpr Duration kNormalFilterDelay = 400 * kMillisecond;
 constexpr Duration kIdleBatchInterval = kSecond;
 // Until this long after a call, coverage that ends before a power loss would give the call a needless gap.
 constexpr Duration kCallWindowTail = 40 * kSecond;
+// A batch keeps its ring space until it is synced. This bounds the share that a deferred sync takes from a
+// restart.
+constexpr double kMaxDeferredRingFill = 1.0 / 16;
 // Smaller changes of the clock offset would only add jitter.
 constexpr Duration kOffsetTolerance = 100;
 // The clock offset changes only in this first part of a slice. A mirror can have batches that the local disk
@@ -89,8 +92,12 @@ CaptureResult LiveCapture::poll_source(const CaptureInput& input) {
   batch_position_ = poll.position;
   result.batch = finish_batch(std::move(poll.position));
   const BatchOutput& batch_output = result.batch->output;
-  result.batch->is_deferrable =
-      !has_input && !is_idle && batch_output.fragments.empty() && !batch_output.coverage;
+  // Input waits for one batch at most, so a power loss of both copies also loses under 250 ms.
+  const bool can_input_wait = input.has_two_copies && has_calls && min_batch_duration == 0 &&
+                              time_ < slice_end && !has_backlog && poll.ring_fill < kMaxDeferredRingFill;
+  result.batch->is_deferrable = !has_deferred_input_ && (has_input ? can_input_wait : !is_idle) &&
+                                batch_output.fragments.empty() && !batch_output.coverage;
+  has_deferred_input_ = has_input && result.batch->is_deferrable;
   result.batch->is_buffered = is_buffered;
   result.batch->needs_checkpoint = time_ == slice_end && input.is_checkpoint_due;
   return result;

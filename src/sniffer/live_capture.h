@@ -29,6 +29,7 @@ struct CaptureInput {
   Duration previous_busy_time = 0;  // Of the previous poll.
   bool is_checkpoint_due = false;   // Takes effect at the end of a slice.
   bool is_isolated = false;         // See Engine::report_isolation.
+  bool has_two_copies = false;  // The local disk and the mirror take the batches without an error or delay.
 };
 
 struct CapturedBatch {
@@ -38,8 +39,7 @@ struct CapturedBatch {
   BatchOutput output;
   bool is_buffered = false;       // It ends with a poll of the RingDrain.
   bool needs_checkpoint = false;  // Before the next poll.
-  // No packet, peer update, fragment or coverage waits for its commit, and the next batch follows soon.
-  bool is_deferrable = false;
+  bool is_deferrable = false;     // Its writes share the syncs of a later batch.
 };
 
 struct CaptureResult {
@@ -100,6 +100,7 @@ class LiveCapture {
   // New rings get their filters after the first poll of the source, and the second reports the drops up to
   // then.
   size_t unfiltered_poll_count_;
+  bool has_deferred_input_ = false;          // In the previous batch.
   std::optional<RingDrain> drain_;           // Until its polls are read.
   std::vector<uint16_t> interface_indexes_;  // The engine's index for each of the source's.
   Duration monotonic_offset_;

@@ -20,6 +20,10 @@ class MirrorSender {
   void request_takeover(Timestamp time);
   pb::CopyActionResponse::Action get_copy_action(const pb::CopyActionRequest& request) const;
   const LogProgress& get_log_end() const { return log_end_; }
+  // True if the mirror has the current file, keeps up, and is not being replaced.
+  bool has_working_mirror() const {
+    return session_ && session_->has_kept_up && !successor_ && !is_slow(*session_);
+  }
 
   void report_status(pb::NodeStatus& status) const;
 

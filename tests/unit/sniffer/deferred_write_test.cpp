@@ -90,5 +90,45 @@ TEST_P(EmptyBatchTest, ImmediateRebootContinuesTheLog) {
   EXPECT_EQ(find_last_coverage().state_start(), state_start);
 }
 
+// Every batch of the relay has packets.
+class SharedSyncTest : public SnifferClusterTest {
+ protected:
+  SharedSyncTest() {
+    start_cluster();
+    schedule_calls(50 * kSecond);
+    run_to_random_phase(20 * kSecond);
+  }
+
+  // Returns how often the local log of the relay changes its size in the next slice.
+  int count_local_writes() {
+    int write_count = 0;
+    for (Duration elapsed = 0; elapsed < kSliceDuration; elapsed += 5 * kMillisecond) {
+      const uint64_t size = get_relay().get_disk().get_used_size();
+      cluster.run_for(5 * kMillisecond);
+      write_count += get_relay().get_disk().get_used_size() != size;
+    }
+    return write_count;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SharedSyncTest, ::testing::Range(1, 9));
+
+TEST_P(SharedSyncTest, TwoBatchesShareASyncOnlyWhileTheLogHasAMirror) {
+  EXPECT_LE(count_local_writes(), 30);
+  for (const std::string& name : store_names) cluster.get_node(name).kill_process();
+  cluster.run_for(kSecond);
+  EXPECT_GE(count_local_writes(), 48);
+}
+
+TEST_P(SharedSyncTest, PowerLossOfBothCopiesLosesUnder250Milliseconds) {
+  SimulatedNode& mirror = find_relay_mirror();
+  const Duration failure_time = get_elapsed_time();
+  get_relay().lose_power();
+  mirror.lose_power();
+  mirror.start_process();
+  cluster.run_for(20 * kSecond);
+  EXPECT_GE(audit_capture("relay").uncovered_times.at(0), failure_time - 250 * kMillisecond);
+}
+
 }  // namespace
 }  // namespace callcap::testing
