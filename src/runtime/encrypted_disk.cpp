@@ -23,8 +23,10 @@ SharedBytes apply_key_stream(const DiskKey& key, const Nonce& nonce, uint64_t of
   std::array<uint8_t, kBlockSize> block;
   std::ranges::copy(nonce, block.begin());
   store_unaligned(&block[nonce.size()], __builtin_bswap64(offset / kBlockSize));
-  const OpenSslPointer<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free> context(EVP_CIPHER_CTX_new());
-  CALLCAP_CHECK(EVP_EncryptInit_ex(context.get(), EVP_aes_256_ctr(), nullptr, key.data(), block.data()) == 1);
+  // With cold caches, looking up the cipher takes as long as encrypting 200 KB.
+  thread_local const OpenSslPointer<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free> context(EVP_CIPHER_CTX_new());
+  const EVP_CIPHER* const cipher = EVP_CIPHER_CTX_get0_cipher(context.get()) ? nullptr : EVP_aes_256_ctr();
+  CALLCAP_CHECK(EVP_EncryptInit_ex(context.get(), cipher, nullptr, key.data(), block.data()) == 1);
   const auto transform_bytes = [&](ByteView input, uint8_t* output) {
     int size = 0;
     CALLCAP_CHECK(input.size() <= INT_MAX && EVP_EncryptUpdate(context.get(), output, &size, input.data(),

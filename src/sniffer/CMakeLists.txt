@@ -2,4 +2,4 @@ callcap_add_module(sniffer DEPENDS callcap_cluster callcap_correlate callcap_dir
   PkgConfig::zstd
   TEST_DEPENDS callcap_simulator)
 # With aliases, Clang 19 does not emit a constructor that only multiversioned functions call.
-set_source_files_properties(log_compression.cpp PROPERTIES COMPILE_OPTIONS "-Xclang;-mno-constructor-aliases")
+set_source_files_properties(rice_coder.cpp PROPERTIES COMPILE_OPTIONS "-Xclang;-mno-constructor-aliases")
