@@ -95,8 +95,8 @@ CALLCAP_ALWAYS_INLINE uint8_t* write_quotients(std::span<const Lanes> residuals,
     const Quartets size = (ends >> 24) + 1;
     max_size = __builtin_elementwise_max(max_size, size);
     const Quartets one = Quartets{} + 1;
-    const auto halves =
-        Octets(one << (ends & 31) | one << (ends >> 8 & 31) | one << (ends >> 16 & 31) | one << (ends >> 24 & 31));
+    const auto halves = Octets(one << (ends & 31) | one << (ends >> 8 & 31) | one << (ends >> 16 & 31) |
+                               one << (ends >> 24 & 31));
     const Octets low_size = Octets(size) & 31;
     codes[index] = (halves & UINT32_MAX) | halves >> 32 << low_size;
     sizes[index] = low_size + (Octets(size) >> 32);
@@ -146,7 +146,8 @@ CALLCAP_MULTIVERSIONED size_t encode_groups(ByteView codes, uint8_t* output) {
   uint32_t sum = residuals[0].compute_sum();
   for (size_t index = 1; index < residuals.size(); ++index) {
     const uint8_t* bytes = &codes[index * kGroupSize];
-    residuals[index] = Samples{Lanes::load_lanes(bytes), Lanes::load_lanes(bytes - 1)}.compute_residuals(mode);
+    residuals[index] =
+        Samples{Lanes::load_lanes(bytes), Lanes::load_lanes(bytes - 1)}.compute_residuals(mode);
     sum += residuals[index].compute_sum();
   }
   output[0] = mode | kIsConstant;
@@ -156,10 +157,12 @@ CALLCAP_MULTIVERSIONED size_t encode_groups(ByteView codes, uint8_t* output) {
   // The quotients are to have a mean of 1 to 2.
   unsigned plane_count = 0;
 #pragma unroll
-  for (unsigned plane = 0; plane <= kMaxPlaneCount; ++plane) plane_count += sum + sum / 16 >= 2 * codes.size() << plane;
+  for (unsigned plane = 0; plane <= kMaxPlaneCount; ++plane)
+    plane_count += sum + sum / 16 >= 2 * codes.size() << plane;
   for (; plane_count <= kMaxPlaneCount; ++plane_count) {
     output[0] = mode | plane_count << kPlaneCountShift;
-    if (const uint8_t* end = write_quotients(residuals, plane_count, write_planes(residuals, plane_count, body)))
+    if (const uint8_t* end =
+            write_quotients(residuals, plane_count, write_planes(residuals, plane_count, body)))
       return end - output;
   }
   return 0;

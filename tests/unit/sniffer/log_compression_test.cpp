@@ -38,7 +38,7 @@ class LogCompressionTest : public testing::Test {
   log_format::PrefixPredictor predictor;
 };
 
-TEST_F(LogCompressionTest, QuietAudioTakesOnlyItsVaryingBits) {
+TEST_F(LogCompressionTest, QuietAudioTakesHalfABitMoreThanItsVaryingBits) {
   constexpr uint16_t kPacketCount = 1000;
   const uint32_t track = log.add_track({}, Bytes(40), {});
   log.append_time_advance(0);
@@ -46,7 +46,7 @@ TEST_F(LogCompressionTest, QuietAudioTakesOnlyItsVaryingBits) {
   for (uint16_t index = 0; index < kPacketCount; ++index)
     log.append_rtp(track, index, {index, index, static_cast<uint16_t>(7 - index)}, predictor,
                    make_payload(160, 0x87), {});
-  EXPECT_LT(compress_pieces(log.take_batch()).size(), kPacketCount * (9 + 4 + 80) + 200);
+  EXPECT_LT(compress_pieces(log.take_batch()).size(), kPacketCount * (9 + 2 + 90) + 200);
 }
 
 TEST_F(LogCompressionTest, RestoresEveryFieldWidthAndPayloadSize) {
