@@ -54,6 +54,7 @@ def main() -> None:
         packet_count = generator["observation_count"]
         print(f"{packet_count:,} packets, {capture.stat().st_size / 1e6:,.0f} MB, seed {seed}")
         commands: dict[str, list[Argument]] = {"callcap": [CALLCAP, "split", capture, "-o", output]}
+        commands["tcpdump"] = ["tcpdump", "-Z", "root", "-r", capture, "-w", output / "copy.pcap"]
         if arguments.baseline:
             commands["baseline"] = [arguments.baseline, "split", capture, "-o", output]
         if arguments.pcapsipdump:

@@ -11,9 +11,11 @@ namespace callcap {
 
 // Legs that are linked to each other. Normally one call, or several if a Call-ID and tag were reused.
 struct CallGroup {
+  using Fragments = std::multimap<int64_t, SpilledFragment>;  // By slice.
+
   std::vector<LegId> legs;
   std::vector<pb::Record> records;
-  std::multimap<int64_t, SpilledFragment> fragments;  // By slice.
+  Fragments fragments;
   Timestamp last_activity = 0;
   Timestamp next_check = 0;
 };

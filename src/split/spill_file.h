@@ -22,6 +22,7 @@ class SpillFile {
   static StatusOr<SpillFile> create_file(const std::filesystem::path& directory);
 
   StatusOr<SpilledFragment> write_fragment(const SerializedFragment& serialized);
+  // May run at the same time as any method.
   StatusOr<Fragment> read_fragment(const SpilledFragment& spilled) const;
   void free_fragment(const SpilledFragment& spilled) {
     free_slots_.emplace(spilled.slot_size, spilled.offset);

@@ -33,6 +33,8 @@ pb::PeerUpdate route_to_all_nodes(const pb::PeerUpdate& update) {
 constexpr Duration kStepDuration = 100 * kMillisecond;
 // This long after the last packet, the engines have emitted it, and steps may grow.
 constexpr Duration kIdleDelay = 2 * kSliceDuration + kAttributionDelay;
+// Bounds the memory of the manifests that wait for their dumps.
+constexpr size_t kMaxQueuedGroupCount = 256;
 constexpr uint64_t kProgressPacketCount = 50'000;
 
 class Splitter {
@@ -72,6 +74,7 @@ class Splitter {
     for (Timestamp next_time = get_next_time(); next_time < kMaxTimestamp; next_time = get_next_time()) {
       RETURN_IF_ERROR(run_step(choose_step_end(next_time)));
       RETURN_IF_ERROR(write_finished_calls());
+      RETURN_IF_ERROR(finish_groups(kMaxQueuedGroupCount));
       report_progress();
     }
     // The last packets' bindings and attributions need some steps to reach the other nodes.
@@ -88,6 +91,7 @@ class Splitter {
     nodes_.clear();  // The engines' memory becomes the page cache of the remaining dumps.
     const TimeRange range = coverage_.get_input_range();
     RETURN_IF_ERROR(write_groups(collector_.take_all_groups(), coverage_.build_table(range.end), range));
+    RETURN_IF_ERROR(finish_groups(0));
     return report_;
   }
 
@@ -202,10 +206,18 @@ class Splitter {
                         {coverage_.get_input_range().start, position});
   }
 
-  Status write_groups(const std::list<CallGroup>& groups, const CoverageTable& table, TimeRange range) {
-    for (const CallGroup& group : groups) {
-      RETURN_IF_ERROR(writer_.write_group(group, table, range));
+  Status write_groups(std::list<CallGroup> groups, const CoverageTable& table, TimeRange range) {
+    for (CallGroup& group : groups) {
+      writer_.queue_group(std::move(group), table, range);
       last_write_position_ = range.end;
+      RETURN_IF_ERROR(finish_groups(kMaxQueuedGroupCount));
+    }
+    return absl::OkStatus();
+  }
+
+  Status finish_groups(size_t max_queued_count) {
+    while (writer_.get_queued_count() > max_queued_count || writer_.has_written_group()) {
+      RETURN_IF_ERROR(writer_.finish_group());
       report_progress();
     }
     return absl::OkStatus();
