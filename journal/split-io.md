@@ -149,3 +149,16 @@ So the gain in time shrinks with the length of the input, because page faults ar
 
 Memory does not follow the length: 2,000 calls for 60 s peaked at 461 MiB, and 27,462 calls in 30 minutes, 500 at a time with
 sparse media, stayed at 68 to 72 MiB. An open call keeps a record per slice, so 500 calls of 15 minutes on average reached 96 MiB.
+
+## Dumps on other threads
+
+The target is 0.95 times the speed of `tcpdump -r -w`, which `bench.system.split` now runs too. In a profile of the benchmark's file, 28% of the time was dumps and
+manifest files, 15% the cut with its spill file, 6% reading, and 40% the engine. Up to four threads now write the dumps. The output has the same bytes, and the CPU time is unchanged.
+
+| Elapsed seconds in two alternating runs, at a load average of 130 | `tcpdump -r -w` | 0.4.0 | One thread | Four threads |
+|---|--:|--:|--:|--:|
+| 300 calls for 120 s, 1.4 GB | 4.1, 3.8 | 9.3, 6.1 | 5.9, 6.9 | 4.7, 3.8 |
+| 2,000 calls for 15 s, 1.1 GB | 2.6, 2.4 | 8.9, 8.7 | 6.9, 7.7 | 5.0, 4.2 |
+
+That is 0.9 to 1.0 times tcpdump's speed on the first file, and 0.5 to 0.6 times on the second, whose calls all end with the input. By CPU time it is 0.4 to 0.75 times, so
+**the target is missed** except by elapsed time on long files. The kernel copies a payload four times, where it copies tcpdump's twice, and the engine alone takes as long as tcpdump.
