@@ -137,6 +137,9 @@ class CallCheck:
             self._reject_answer("malformed_dump", answer, error)
             return Dump()
 
+    def _create_dump_check(self, report: Report, dump: Dump) -> DumpCheck:
+        return DumpCheck(self._evidence, report, self._call, self._truth, dump)
+
     def _check_revisions(self) -> None:
         sealed = [answer for answer in self._lookups if answer.status == 200]
         manifests = [self._record.read_json(answer) for answer in sealed if answer.operation == "manifest"]
@@ -151,7 +154,7 @@ class CallCheck:
             if digests_by_revision.setdefault(revision, answer.body_digest) != answer.body_digest:
                 self._reject_answer("unstable_revision", answer, f"with other bytes for revision {revision}")
             previous_check = check
-            check = DumpCheck(self._evidence, self._report, self._call, self._truth, self._read_dump(answer))
+            check = self._create_dump_check(self._report, self._read_dump(answer))
             check.check_packets()
             if previous_check and (lost := previous_check.positions.keys() - check.positions.keys()):
                 self._reject_answer("dump_shrank", answer, f"without {len(lost)} earlier packets")

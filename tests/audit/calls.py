@@ -45,6 +45,12 @@ class Call:
     def get_callee_number(self) -> str:
         return f"+1666{self.index:07}"
 
+    def get_account(self) -> str:
+        return f"account-{self.index}"
+
+    def get_service(self) -> str:
+        return {1: "headers", 2: "signaling"}.get(self.index % 7, "all")
+
     def get_nodes(self) -> list[str]:
         return [self.proxy, self.relay, *self.standbys, *self.gateways]
 

@@ -16,6 +16,7 @@ from urllib.parse import quote, urlsplit
 from .calls import Call, draw_calls
 from .plan import Clock, Plan
 from .record import Exchange, Record
+from .traffic import uses_tls
 
 PROCESS_COUNT = 4
 SOCKET_TIMEOUT_SECONDS = 6
@@ -138,10 +139,14 @@ class Client:
     def _search_call(self, call: Call, operation: str) -> None:
         key, number = random.choice([("from", call.get_caller_number()), ("to", call.get_callee_number())])
         text = random.choice([number, f"{number[:2]} ({number[2:5]}) {number[5:]}", f"{number}*"])
+        if "headers" in self._plan.features and random.random() < 0.5:
+            key, text = "header", f"X-Account={call.get_account()}"
         self._send(call.index, operation, f"GET /v1/calls?{key}={quote(text)}")
 
     def _download_views(self, call: Call, call_id: str) -> None:
         for operation, resource in VIEW_RESOURCES.items():
+            if operation == "pcap" and uses_tls(self._plan, call):
+                continue
             if operation != "audio" or "rejected" not in call.features:
                 self._send(call.index, operation, f"GET /v1/calls/{quote(call_id)}/{resource}")
         dump = self._download_dump(call, "alias", f" Call-ID: {call_id} ")
@@ -193,7 +198,8 @@ def query_calls(plan: Plan, access: ApiAccess, record: Record, clock: Clock, cal
                 is_sweep: bool) -> None:
     client = Client(plan, access, record, clock)
     if is_sweep:
-        with ThreadPoolExecutor(24) as pool:
+        # The S3 service of the tests is behind a proxy in Python, which 96 concurrent downloads saturate.
+        with ThreadPoolExecutor(4 if "object_store" in plan.features else 24) as pool:
             list(pool.map(client.fetch_all_legs, calls))
     else:
         run_sessions([client.follow_call(call) for call in calls], clock, thread_count=40)

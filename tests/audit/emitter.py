@@ -15,6 +15,7 @@ from pathlib import Path
 
 from .calls import draw_calls
 from .plan import Clock, Plan
+from .tls import TlsEncoder
 from .traffic import CallScript, Track
 
 CLONE_NEWNET = 0x40000000
@@ -97,6 +98,7 @@ def emit_traffic(plan: Plan, node: str, namespace: str, record_directory: Path) 
     """
     clock = Clock(plan, record_directory, node)
     sockets = open_sockets(namespace, [*plan.get_interfaces(node), CONTROL_INTERFACE])
+    tls_encoder = TlsEncoder(plan, record_directory, node)
     os.nice(-15)
     threading.Thread(target=move_addresses, args=(plan, node, namespace, clock), daemon=True).start()
     packets = schedule_packets(plan, node, clock.get_time() + 0.5)
@@ -109,7 +111,11 @@ def emit_traffic(plan: Plan, node: str, namespace: str, record_directory: Path) 
                 if (delay := due_time - clock.get_time()) > 0:
                     time.sleep(max(delay, 0.001))
                 sender = sockets[track.interface, track.is_outbound]
-                if track.is_signaling:
+                if track.tls_endpoints:
+                    for is_outbound, segment in tls_encoder.build_frames(
+                            track.tls_endpoints, track.is_outbound, track.build_payload(index)):
+                        sockets[track.interface, is_outbound].send(segment)
+                elif track.is_signaling:
                     control = sockets[CONTROL_INTERFACE, track.is_outbound]
                     send_times.append([measure_send(sender, frame), measure_send(control, frame)])
                 else:

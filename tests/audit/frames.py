@@ -67,6 +67,7 @@ class Dialog:
     via_hosts: tuple[str, ...]
     server_host: str
     extra_headers: tuple[str, ...] = ()
+    tls_host: str = ""
 
     def build_message(self, method: str, sequence: int, status: int, media: Endpoint | None) -> bytes:
         """Builds a request if `status` is 0, and otherwise its response. `media` adds an SDP body."""
@@ -78,7 +79,8 @@ class Dialog:
         next_hosts = (self.server_host, *self.via_hosts)
         lines = [
             f"SIP/2.0 {status} Status {status}" if status else f"{method} {target} SIP/2.0",
-            *(f"Via: SIP/2.0/UDP {host}:5060;branch=z9hG4bK{self.from_tag}.{sequence}.{next_host}"
+            *(f"Via: SIP/2.0/{'TLS' if host == self.tls_host else 'UDP'} {host}:5060"
+              f";branch=z9hG4bK{self.from_tag}.{sequence}.{next_host}"
               for host, next_host in zip(self.via_hosts, next_hosts)),
             f"From: <sip:{self.caller_number}@example.com>;tag={self.from_tag}",
             f"To: <sip:{self.callee_number}@example.com>" + (f";tag={self.to_tag}" if has_to_tag else ""),

@@ -1,10 +1,12 @@
 """A strict reader for little-endian pcapng files with one section."""
 
+import socket
 import struct
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
-from .traffic import Observation
+from .frames import UdpFramer
+from .traffic import SIP_PORT, Observation
 
 SECTION_HEADER, INTERFACE_DESCRIPTION, ENHANCED_PACKET = 0x0A0D0D0A, 1, 6
 BYTE_ORDER_MAGIC = struct.pack("<I", 0x1A2B3C4D)
@@ -41,6 +43,15 @@ def read_blocks(data: bytes) -> Iterator[tuple[int, bytes]]:
         offset = end
 
 
+def convert_decrypted_message(observation: Observation) -> Observation:
+    """Returns a packet of `derived-tls` as the UDP frame that stands for it in the ground truth."""
+    point, is_outbound, packet = observation
+    if not point.endswith("/derived-tls"):
+        return observation
+    framer = UdpFramer(*((socket.inet_ntoa(packet[offset:offset + 4]), SIP_PORT) for offset in (12, 16)))
+    return point.replace("derived-tls", "access"), is_outbound, framer.build_frame(0, packet[40:])
+
+
 def read_dump(data: bytes) -> Dump:
     """Raises ValueError if `data` is malformed, or lacks an interface name or a direction."""
     if data[8:12] != BYTE_ORDER_MAGIC:
@@ -54,7 +65,8 @@ def read_dump(data: bytes) -> Dump:
                 name, ticks_per_second = interfaces[interface_index]
                 flags = read_options(body[20 + length + -length % 4:])[PACKET_FLAGS]
                 observation = name, IS_OUTBOUND_BY_FLAGS[flags[0] & 3], body[20:20 + length]
-                dump.packets.append((observation, (high << 32 | low) / ticks_per_second))
+                dump.packets.append((convert_decrypted_message(observation),
+                                     (high << 32 | low) / ticks_per_second))
             elif block_type == INTERFACE_DESCRIPTION:
                 options = read_options(body[8:])
                 exponent = options.get(TIMESTAMP_RESOLUTION, b"\x06")[0]

@@ -37,6 +37,8 @@ class Plan:
     gateways: list[str]
     faults: list[Fault]
     sites_by_node: dict[str, str] = field(default_factory=dict)
+    # Any of "tls", "headers" and "late_bye", which change the traffic, and the features of tests.audit.local.
+    features: list[str] = field(default_factory=list)
 
     def get_address_moves(self) -> list[Fault]:
         return [fault for fault in self.faults if fault.kind == "address_move"]

@@ -21,6 +21,8 @@ RTP_INTERVAL = 0.02
 PACKETS_PER_REPORT = 200
 PACKETS_IN_FLIGHT = 5
 SIP_PORT = 5060
+TLS_CONNECTION_SECONDS = 40
+LATE_BYE_DELAYS_SECONDS = (3.5, 7.5, 15.5, 27.5)
 
 
 class Socket(NamedTuple):
@@ -50,6 +52,8 @@ class Track:
     indexes: range
     framer: UdpFramer
     build_payload: Callable[[int], bytes]
+    # If set, the payloads are sent over TLS. The endpoints are the client's and the server's.
+    tls_endpoints: tuple[Endpoint, Endpoint] | None = None
 
     def get_time(self, index: int) -> float:
         return self.origin + index * RTP_INTERVAL
@@ -62,6 +66,11 @@ def reverse_path(path: list[Hop]) -> list[Hop]:
     return [(destination, source) for source, destination in reversed(path)]
 
 
+def uses_tls(plan: Plan, call: Call) -> bool:
+    """True if the hop between the caller and the proxy uses TLS."""
+    return "tls" in plan.features and call.index % 3 == 1
+
+
 class CallScript:
     """Builds `tracks`, the observations of one call on all nodes."""
 
@@ -71,7 +80,8 @@ class CallScript:
         self._call = call
         self._deliveries: list[tuple[Socket, RtpSource, range]] = []
         self._generator = random.Random(call.key)
-        self._caller = Socket(f"198.18.200.{self._generator.randint(1, 20)}", 10000 + call.index % 12000 * 4)
+        self._caller = Socket(f"198.18.{200 + uses_tls(plan, call)}.{self._generator.randint(1, 20)}",
+                              10000 + call.index % 12000 * 4)
         for attempt in range(len(call.gateways)):
             self._attempt = attempt
             self._add_attempt()
@@ -96,11 +106,17 @@ class CallScript:
         (caller, proxy_access), (proxy_core, gateway) = self._get_signaling_path()
         outer = Dialog(call.get_call_ids()[0], call.key[:10], f"{self._attempt}{call.key[10:18]}",
                        call.get_caller_number(), call.get_callee_number(), (caller.host,), proxy_access.host)
+        if "headers" in self._plan.features:
+            headers = f"X-Account: {call.get_account()}", f"X-Service: {call.get_service()}"
+            outer = replace(outer, extra_headers=headers)
+        if uses_tls(self._plan, call):
+            outer = replace(outer, tls_host=caller.host)
         inner = replace(outer, via_hosts=(proxy_core.host, caller.host), server_host=gateway.host)
         if "b2bua" in call.features:
             inner = replace(inner, call_id=call.get_call_ids()[1 + self._attempt],
                             from_tag=f"{self._attempt}{call.key[14:]}", to_tag=outer.to_tag[::-1],
-                            via_hosts=(proxy_core.host,), extra_headers=(f"X-CID: {outer.call_id}",))
+                            via_hosts=(proxy_core.host,),
+                            extra_headers=(f"X-CID: {outer.call_id}", *outer.extra_headers))
         return [outer, inner]
 
     def _get_sdp_address(self, sender: Socket) -> Endpoint:
@@ -115,7 +131,14 @@ class CallScript:
         for point, delay in ((source, 0.0), (destination, NETWORK_DELAY)):
             if point.node and indexes:
                 self._add_track(Track(point.node, point.interface, point is source, point.port == SIP_PORT,
-                                      origin + delay, indexes, framer, build_payload))
+                                      origin + delay, indexes, framer, build_payload,
+                                      self._get_tls_endpoints(point)))
+
+    def _get_tls_endpoints(self, point: Socket) -> tuple[Endpoint, Endpoint] | None:
+        if not uses_tls(self._plan, self._call) or (point.interface, point.port) != ("access", SIP_PORT):
+            return None
+        client_port = 60000 + int(self._call.start / TLS_CONNECTION_SECONDS)
+        return (self._caller.host, client_port), point.get_endpoint(1)
 
     def _add_track(self, track: Track) -> None:
         """Divides `track` among the nodes that own its address at the times of its packets."""
@@ -213,6 +236,15 @@ class CallScript:
             self._add_media(source, self._get_media_path()[:1], call.end, call.end + STALE_SENDER_SECONDS)
         self._add_message(call.end, "BYE", 3)
         self._add_message(call.end + 2 * HOP_DELAY, "BYE", 3, 200)
+        if "late_bye" in self._plan.features and call.index % 9 == 0:
+            self._add_late_bye(call.end + self._generator.choice(LATE_BYE_DELAYS_SECONDS))
+
+    def _add_late_bye(self, time: float) -> None:
+        """The caller has not received the response, so it repeats its BYE, and the proxy its response."""
+        hop, dialog = self._get_signaling_path()[0], self._get_dialogs()[0]
+        self._add_hop(hop, time, range(1, 2), lambda _: dialog.build_message("BYE", 3, 0, None))
+        self._add_hop((hop[1], hop[0]), time + HOP_DELAY, range(1, 2),
+                      lambda _: dialog.build_message("BYE", 3, 200, None))
 
 
 # The capture point "<node>/<interface>", whether the frame is outbound, and its bytes.

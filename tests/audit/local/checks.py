@@ -16,9 +16,12 @@ from ..pcapng import Dump
 from ..plan import Plan
 from ..record import Exchange, Record
 from ..run_checks import (check_audit_log, check_availability, check_listing, check_signaling_delay,
-                          describe_call, split_histories)
-from .layout import ETCD, IDLE_SNIFFER, get_role, get_site
+                          describe_call, read_page_items, split_histories)
+from .layout import ETCD, IDLE_SNIFFER, OBJECT_STORE, get_role, get_site
+from .policy_checks import check_policies
+from .record_checks import check_records_and_statistics
 from .requests import is_deleted_early
+from .rule_checks import RuleDumpCheck, find_recording
 
 # These are promised only while at most one failure domain has failed.
 SINGLE_FAILURE_KINDS = ("unavailable", "slow_answer", "late_seal", "unconfirmed_end", "shed_without_overload",
@@ -27,7 +30,7 @@ TOLERATED_PREFIX = "tolerated_"
 PROVISIONAL_LAG_SECONDS = 13
 DOWN_DETECTION_SECONDS = 5
 # Operations that belong to the history of each Call-ID.
-CALL_OPERATIONS = ("keep", "later_keep", "later_search", "issue", "use_token", "revoke")
+CALL_OPERATIONS = ("keep", "later_keep", "later_search", "issue", "use_token", "revoke", "hold", "add_rule")
 # Makes DumpCheck skip the metadata, which a provisional manifest lacks.
 EMPTY_GAP = {"node": "", "reason": "", "start": "2000-01-01T00:00:00Z", "end": "2000-01-01T00:00:00Z"}
 UNREACHABLE_KINDS = ("kill", "pause", "power_loss", "destroy")
@@ -36,7 +39,8 @@ UNREACHABLE_KINDS = ("kill", "pause", "power_loss", "destroy")
 def has_several_failures(evidence: Evidence, sites: set[str], start: float, end: float) -> bool:
     """Counts the failed nodes of `sites`, and the other sites with a failed index node."""
     faults = [fault for fault in evidence.find_faults(start - RECOVERY_SECONDS, end)
-              if fault.kind not in NON_FAILURE_KINDS and fault.node not in (ETCD, IDLE_SNIFFER)
+              if fault.kind not in NON_FAILURE_KINDS
+              and fault.node not in (ETCD, IDLE_SNIFFER, OBJECT_STORE)
               and (get_site(fault.node) in sites or get_role(fault.node) == "index")]
     return any(len({other.node if get_site(other.node) in sites else get_site(other.node) for other in faults
                     if other.start <= fault.start <= other.end + RECOVERY_SECONDS}) > 1 for fault in faults)
@@ -61,6 +65,12 @@ class PersistentCallCheck(CallCheck):
         self._check_token()
         return self._report
 
+    def _create_dump_check(self, report: Report, dump: Dump) -> DumpCheck:
+        if "rules" not in self._evidence.plan.features:
+            return super()._create_dump_check(report, dump)
+        return RuleDumpCheck(self._evidence, report, self._call, self._truth, dump,
+                             find_recording(self._evidence, self._call, self._exchanges))
+
     def _select_successes(self, *operations: str) -> list[Exchange]:
         return [answer for answer in self._select_answers(*operations) if answer.status == 200]
 
@@ -81,7 +91,7 @@ class PersistentCallCheck(CallCheck):
             if not (manifest := manifests.get(answer.headers["Callcap-Revision"])):
                 continue
             dump, report = self._read_dump(answer), Report()
-            check = DumpCheck(self._evidence, report, self._call, self._truth, dump)
+            check = self._create_dump_check(report, dump)
             if answer.headers.get("Callcap-Content") == "provisional":
                 horizon = answer.start - PROVISIONAL_LAG_SECONDS
                 check.missing = [emission for emission in check.missing if emission.time < horizon]
@@ -99,8 +109,7 @@ class PersistentCallCheck(CallCheck):
             revision = answer.headers["Callcap-Revision"]
             if digests.setdefault(revision, answer.body_digest) != answer.body_digest:
                 self._reject_answer("unstable_revision", answer)
-            DumpCheck(self._evidence, self._report, self._call, self._truth,
-                      self._read_dump(answer)).check_packets()
+            self._create_dump_check(self._report, self._read_dump(answer)).check_packets()
 
     def _check_deletion(self) -> None:
         """A Call-ID stays deleted once its deletion was confirmed, or a lookup has shown it."""
@@ -126,7 +135,7 @@ class PersistentCallCheck(CallCheck):
 
     def _check_keep(self) -> None:
         keeps = self._select_successes("keep", "later_keep")
-        keep_start = self._find_start("keep", "later_keep")
+        keep_start = self._find_start("keep", "later_keep", "hold")
         for answer in self._select_successes("manifest"):
             manifest = self._record.read_json(answer)
             is_kept = any(keep.end < answer.start and keep.request.split("/")[3].replace("%40", "@")
@@ -185,9 +194,14 @@ def check_history(evidence: Evidence, call: Call, exchanges: list[Exchange]) -> 
         exchanges = [replace(item, operation="delete")
                      if item.operation == "delete_kept" and item.status != 409 else item
                      for item in exchanges]
+    erasure_start = min((item.start for item in exchanges if item.operation == "erase"), default=1e9)
+    exchanges = [item for item in exchanges if item.end < erasure_start]
     for history in split_histories(evidence, call, exchanges):
         history = [item for item in exchanges if item.operation in CALL_OPERATIONS or item in history]
-        merge_violations(report, PersistentCallCheck(evidence, call, history).run_checks(),
+        result = PersistentCallCheck(evidence, call, history).run_checks()
+        if erasure_start < 1e9:
+            result.violations.pop("unverified_call", None)
+        merge_violations(report, result,
                          has_several_failures(evidence, sites, call.start, call.end + SEAL_DEADLINE),
                          describe_call(call))
     return report
@@ -198,8 +212,10 @@ def check_requests(evidence: Evidence, calls: list[Call], exchanges: list[Exchan
         nodes = [] if exchange.call_index == NO_CALL else calls[exchange.call_index].get_nodes()
         result = Report()
         check_availability(evidence, [exchange], result)
-        is_tolerated = bool(result.violations) and has_several_failures(
-            evidence, set(map(get_site, nodes)), exchange.start, exchange.end)
+        is_tolerated = bool(result.violations) and (
+            has_several_failures(evidence, set(map(get_site, nodes)), exchange.start, exchange.end)
+            or any((fault.node, fault.kind) == (OBJECT_STORE, "outage")
+                   for fault in evidence.find_faults(exchange.start, exchange.end)))
         merge_violations(report, result, is_tolerated, f"call {exchange.call_index} {nodes}")
         report.counts[f"operation_{exchange.operation}_{exchange.status}"] += 1
         if (exchange.operation, exchange.status) == ("status", 200):
@@ -219,8 +235,16 @@ def check_record(plan: Plan, directory: Path, process_count: int) -> Report:
                 report.add_violation(kind, messages[0])
             report.merge_call("", replace(result, violations={}))
     check_requests(evidence, calls, exchanges, report)
+    if "policies" in plan.features:
+        subjects = [(plan.parse_time(entry["time"]), entry["subject"])
+                    for entry in read_page_items(evidence, exchanges, "audit_log", "entries")]
+        for call in calls:
+            report.merge_call(describe_call(call),
+                              check_policies(evidence, call, exchanges_by_call[call.index], subjects))
+        check_records_and_statistics(evidence, calls, exchanges, report)
     check_signaling_delay(evidence, report)
-    check_audit_log(evidence, exchanges, report)
+    # The audit log is read before the retention has passed.
+    check_audit_log(evidence, [item for item in exchanges if item.operation != "expired_dump"], report)
     check_listing(evidence, exchanges, report)
     report.counts.update(f"faults_{fault.kind}" for fault in plan.faults)
     report.samples["emitter_lateness_seconds"] = [entry["lateness"] for entry in evidence.emitter_entries]

@@ -4,7 +4,7 @@ import argparse
 import json
 import random
 
-from .layout import ETCD, IDLE_SNIFFER, get_role, get_site, list_nodes
+from .layout import ETCD, IDLE_SNIFFER, OBJECT_STORE, get_role, get_site, list_nodes
 
 DURATION_SECONDS = 150
 LAST_FAULT_SECONDS = 200
@@ -13,7 +13,8 @@ KINDS = ("kill", "pause", "partition", "one_way_partition", "power_loss", "power
          "slow_disk", "boot_with_wrong_clock", "clock_step", "old_disk", "boot_with_old_disk", "empty_disk",
          "corrupt_disk", "destroy")
 CLOCK_KINDS = ("boot_with_wrong_clock", "clock_step")
-DESTRUCTIVE_KINDS = ("old_disk", "boot_with_old_disk", "empty_disk", "corrupt_disk", "destroy")
+DESTRUCTIVE_KINDS = ("old_disk", "boot_with_old_disk", "empty_disk", "corrupt_disk", "destroy",
+                     "failed_store_disk")
 
 
 def find_budget(node: str, kind: str) -> str:
@@ -23,11 +24,16 @@ def find_budget(node: str, kind: str) -> str:
     return "index clocks" if kind in CLOCK_KINDS and get_role(node) == "index" else ""
 
 
-def draw_faults(generator: random.Random, fault_count: int) -> list[tuple[str, str, float, float]]:
+def draw_faults(generator: random.Random, fault_count: int,
+                features: list[str]) -> list[tuple[str, str, float, float]]:
     nodes = [node for role in ("proxy", "relay", "gw", "index", "index") for node in list_nodes(role, 3)]
     nodes += list_nodes("store", 9)
     faults = [("destroy", IDLE_SNIFFER, 3.0, 9999.0), ("kill", ETCD, 60.0, 140.0)]
-    used_budgets = set()
+    if "object_store" in features:
+        faults += [("failed_uploads", OBJECT_STORE, 70.0, 110.0), ("outage", OBJECT_STORE, 150.0, 165.0)]
+    if "storage_servers" in features:
+        faults.append(("failed_store_disk", "store2", 50.0, 80.0))
+    used_budgets = {find_budget(node, kind) for kind, node, _, _ in faults} - {""}
     while len(faults) < fault_count:
         node, kind = generator.choice(nodes), generator.choice(KINDS)
         start = round(generator.uniform(10, LAST_FAULT_SECONDS - 5), 1)
@@ -46,10 +52,13 @@ def main() -> None:
     parser.add_argument("seed", type=int)
     parser.add_argument("--fault-count", type=int, default=30)
     parser.add_argument("--call-rate", type=float, default=10)
+    parser.add_argument("--features", nargs="*", default=[])
     arguments = parser.parse_args()
     print(json.dumps({"seed": arguments.seed, "duration_seconds": DURATION_SECONDS,
                       "call_rate": arguments.call_rate, "end_seconds": LAST_FAULT_SECONDS + 30,
-                      "faults": draw_faults(random.Random(arguments.seed), arguments.fault_count)}))
+                      "features": arguments.features,
+                      "faults": draw_faults(random.Random(arguments.seed), arguments.fault_count,
+                                            arguments.features)}))
 
 
 if __name__ == "__main__":

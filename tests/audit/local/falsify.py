@@ -29,8 +29,14 @@ def edit_first_packet(edit: Callable[[bytes], list[bytes]]) -> Change:
     return change
 
 
+def edit_json(edit: Callable[[Any], Any]) -> Change:
+    """Applies `edit` to each line of the body."""
+    return lambda exchange, body: (
+        exchange, "\n".join(json.dumps(edit(json.loads(line))) for line in body.splitlines()).encode())
+
+
 def set_fields(**fields: Any) -> Change:
-    return lambda exchange, body: (exchange, json.dumps({**json.loads(body), **fields}).encode())
+    return edit_json(lambda item: {**item, **fields})
 
 
 def set_status(status: int, **fields: Any) -> Change:
@@ -65,6 +71,26 @@ FALSIFICATIONS: list[tuple[str, str, int, Change]] = [
     ("wrong_status", "status", 200, set_fields(nodes=[{"name": "unknown1", "state": "down"}])),
     ("download_not_logged", "audit_log", 200, set_fields(entries=[])),
     ("wrong_listing", "listing", 200, set_fields(calls=[])),
+    ("excluded_packet_stored", "add_rule", 200, lambda exchange, body: (
+        replace(exchange, call_index=exchange.call_index + 1), body)),
+    ("needless_exclusion", "add_rule", 200, lambda exchange, body: (replace(exchange, operation=""), body)),
+    ("silent_exclusion", "manifest", 200, set_fields(gaps=[])),
+    ("withheld_payload_stored", "dump", 200, lambda exchange, body: (
+        replace(exchange, operation="withheld"), body)),
+    ("held_call_deleted", "delete_held", 409, set_status(200)),
+    ("hold_not_applied", "manifest", 200, set_fields(is_held=False)),
+    ("erased_call_returned", "erased_manifest", 404, set_status(200)),
+    ("erased_number_in_audit_log", "erase", 200, set_fields(number="1555")),
+    ("kept_call_expired", "later_keep", 200, lambda exchange, body: (
+        replace(exchange, operation="expired_dump", status=404), body)),
+    ("expired_call_returned", "deduplicated", 200, lambda exchange, body: (
+        replace(exchange, operation="expired_dump"), body)),
+    ("wrong_followed_export", "export_follow", 200, lambda exchange, body: (
+        exchange, body.partition(b"\n")[2])),
+    ("wrong_followed_export_revision", "export_follow", 200, set_fields(revision="other")),
+    ("wrong_export", "export", 200, set_fields(attempts=[])),
+    ("wrong_statistics", "final_statistics", 200, edit_json(lambda item: {**item, "rows": item["rows"][1:]})),
+    ("wrong_complete_interval", "statistics", 200, set_fields(incomplete=[])),
 ]
 
 
@@ -85,13 +111,14 @@ def count_violations(source: Path, kind: str, operation: str, status: int, chang
 
 def main() -> int:
     parser = argparse.ArgumentParser(prog="python3 -m tests.audit.local.falsify", description=__doc__)
-    parser.add_argument("record_directory", type=Path, help="a short record without violations")
+    parser.add_argument("record_directory", type=Path, help="a record of features_without_faults.json")
     source = parser.parse_args().record_directory
     counts = []
+    baseline = check_record(read_plan(source / "plan.json"), source, 3).violations
     for falsification in FALSIFICATIONS:
-        counts.append(count_violations(source, *falsification))
-        print(f"{falsification[0]} in {falsification[1]}: {counts[-1]} violations", flush=True)
-    return int(not all(counts))
+        counts.append(count_violations(source, *falsification) - len(baseline[falsification[0]]))
+        print(f"{falsification[0]} in {falsification[1]}: {counts[-1]} more violations", flush=True)
+    return int(min(counts) <= 0)
 
 
 if __name__ == "__main__":

@@ -5,7 +5,7 @@ import random
 import signal
 import struct
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
 from pathlib import Path
 
@@ -25,9 +25,10 @@ PARTITION_HOOKS = {"partition": ("input", "output"), "one_way_partition": ("inpu
 
 
 class Machine:
-    """A node with its own filesystem, wall clock and boot identity. The constructor restarts it."""
+    """A node with its own filesystems, wall clock and boot identity. The constructor restarts it."""
 
-    def __init__(self, cluster: Cluster, name: str, stack: contextlib.ExitStack) -> None:
+    def __init__(self, cluster: Cluster, name: str, stack: contextlib.ExitStack,
+                 store_directories: Sequence[Path] = ()) -> None:
         self._cluster = cluster
         self._name = name
         self._boot_count = 0
@@ -35,12 +36,13 @@ class Machine:
         if name != ETCD:
             self._clock_file = cluster.directory / f"{name}.clock"
             self._clock_file.write_bytes(bytes(8))
-            self._disk = LoopDisk(cluster.nodes[name].data_directory)
+            self._disks = list(map(LoopDisk, [cluster.nodes[name].data_directory, *store_directories]))
             cluster.kill_node(name)
-            self._disk.save_snapshot()
-            self._disk.mount_filesystem()
-            stack.callback(run_command, "umount", "--lazy", self._disk.directory)
-            self._disk.restore_snapshot()
+            for disk in self._disks:
+                disk.save_snapshot()
+                disk.mount_filesystem()
+                stack.callback(run_command, "umount", "--lazy", disk.directory)
+                disk.restore_snapshot()
             self.start_node()
 
     def start_node(self) -> None:
@@ -71,7 +73,9 @@ class Machine:
     def _cut_power(self) -> Iterator[None]:
         """Loses the unsynced writes, the rings and the write mark. No peer gets a TCP reset."""
         set_link_state(self._cluster, self._name, is_up=False)
-        with self._disk.cut_power():
+        with contextlib.ExitStack() as stack:
+            for disk in self._disks:
+                stack.enter_context(disk.cut_power())
             with contextlib.suppress(ProcessLookupError):
                 self._cluster.kill_node(self._name)
         remove_rings(self._cluster, self._name)
@@ -81,6 +85,20 @@ class Machine:
         yield
         set_link_state(self._cluster, self._name, is_up=True)
         self.start_node()
+
+    @contextlib.contextmanager
+    def _replace_store_disk(self) -> Iterator[None]:
+        """Fails all I/O of one disk while the node runs, and then mounts an empty one."""
+        disk = self._disks[-1]
+        disk.fail_io()
+        yield
+        run_command("umount", "--lazy", disk.directory)
+        disk.directory.with_name("disk.img").unlink()
+        LoopDisk(disk.directory).mount_filesystem()
+
+    def _change_disks(self, change: Callable[[LoopDisk], None]) -> None:
+        for disk in self._disks:
+            change(disk)
 
     def _begin_fault(self, plan: Plan, fault: Fault, stack: contextlib.ExitStack) -> None:
         kind, seconds = fault.kind, fault.end - fault.start
@@ -98,22 +116,24 @@ class Machine:
             # A sniffer keeps its rings, so that the fault is lossless.
             keeps_rings = get_role(self._name) not in ("index", "store")
             stack.enter_context(self._stop_process() if keeps_rings else self._cut_power())
-            disk_changes[kind](self._disk)
+            self._change_disks(disk_changes[kind])
+        elif kind == "failed_store_disk":
+            stack.enter_context(self._replace_store_disk())
         elif kind in ("power_loss", "destroy", "boot_with_wrong_clock", "boot_with_old_disk"):
             stack.enter_context(self._cut_power())
             if kind == "destroy":
-                self._disk.erase_files()
+                self._change_disks(LoopDisk.erase_files)
             elif kind == "boot_with_old_disk":
-                self._disk.restore_snapshot()
+                self._change_disks(LoopDisk.restore_snapshot)
             elif kind == "boot_with_wrong_clock":
                 self._set_clock_error(clock_error)
         elif kind == "clock_step":
             self._set_clock_error(clock_error)
             stack.callback(self._set_clock_error, 0)
         elif kind == "disk_full":
-            self._disk.fill_space(seconds)
+            self._disks[-1].fill_space(seconds)
         elif kind == "slow_disk":
-            self._disk.stall_writes(*[STALL_SECONDS] * int(seconds / STALL_SECONDS))
+            self._disks[-1].stall_writes(*[STALL_SECONDS] * int(seconds / STALL_SECONDS))
         else:
             raise HarnessError(f"unknown fault kind {kind}")
 
@@ -132,7 +152,7 @@ class Machine:
                 supervise_until(max(fault.start - SNAPSHOT_AGE_SECONDS, 2))
                 with self._cluster.pause_node(self._name):
                     time.sleep(0.05)
-                    self._disk.save_snapshot()
+                    self._change_disks(LoopDisk.save_snapshot)
             supervise_until(fault.start)
             stack, start = contextlib.ExitStack(), clock.get_time()
             self._begin_fault(plan, fault, stack)

@@ -9,6 +9,9 @@ SITE_COUNT = 3
 # A registered sniffer that carries no call.
 IDLE_SNIFFER = "standby1"
 ETCD = "etcd"
+OBJECT_STORE = "s3"
+# Applies with the feature "object_store". Segments close after an eighth of it, and then move.
+RETENTION_SECONDS = 480
 
 
 def get_site(node: str) -> str:
@@ -24,7 +27,7 @@ def list_nodes(role: str, count: int) -> list[str]:
 
 
 class Scenario:
-    """A scenario file. A fault's `target` is a node, a site, a role or `etcd`, or a list of them."""
+    """A scenario file. A fault's `target` is a node, a site, a role, `etcd` or `s3`, or a list."""
 
     def __init__(self, path: Path) -> None:
         self._fields = fields = json.loads(path.read_text())
@@ -34,10 +37,11 @@ class Scenario:
                       *list_nodes("store", fields.get("store_count", 9))]
         self.options_by_node: dict[str, list[str]] = fields.get("options", {})
         self.end_seconds: float = fields["end_seconds"]
+        self.features: list[str] = fields.get("features", [])
 
     def _select_nodes(self, target: str) -> list[str]:
         names = target.split(",")
-        return [ETCD] * (ETCD in names) + [
+        return [name for name in names if name in (ETCD, OBJECT_STORE)] + [
             node for node in self.nodes if {node, get_role(node), get_site(node)} & set(names)]
 
     def build_plan(self, start_unix_seconds: float) -> Plan:
@@ -47,4 +51,4 @@ class Scenario:
         proxies, relays, gateways = self.sniffers
         return Plan(fields["seed"], start_unix_seconds, fields["duration_seconds"], fields["call_rate"],
                     proxies, relays, gateways, faults,
-                    {node: get_site(node) for node in proxies + relays + gateways})
+                    {node: get_site(node) for node in proxies + relays + gateways}, self.features)

@@ -66,12 +66,16 @@ class LoopDisk:
                 for offset in generator.sample(range(size), min(size, CORRUPT_BYTES_PER_FILE)):
                     os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 0xFF]), offset)
 
-    @contextlib.contextmanager
-    def cut_power(self) -> Iterator[None]:
-        """Discards all unsynced writes and fails further I/O. The node must have exited before the exit."""
+    def fail_io(self) -> None:
+        """Discards all unsynced writes and fails further I/O."""
         descriptor = os.open(self.get_mount_point(), os.O_RDONLY)
         fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
         os.close(descriptor)
+
+    @contextlib.contextmanager
+    def cut_power(self) -> Iterator[None]:
+        """Fails the disk, and remounts it on exit. The node must have exited by then."""
+        self.fail_io()
         yield
         run_command("umount", self.directory)
         self.mount_filesystem()
