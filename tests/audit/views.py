@@ -39,10 +39,12 @@ def read_observations(dump: bytes) -> list[Observation]:
 
 
 def has_first_observations(view: bytes, dump: bytes) -> bool:
-    """The traffic has no retransmissions, so equal frames are observations of one transmission."""
+    """Equal frames are observations of one transmission, of which one can lack its RTP payload."""
     first_observations: dict[bytes, Observation] = {}
     for observation in read_observations(dump):
-        first_observations.setdefault(observation[2], observation)
+        frame = observation[2]
+        first_observations.setdefault(frame if is_signaling(frame) else frame[:RTP_PAYLOAD_OFFSET],
+                                      observation)
     return read_observations(view) == list(first_observations.values())
 
 
