@@ -60,7 +60,7 @@ Bits per G.711 sample of generated speech, with each packet coded alone. Times a
 | Rice codes with one parameter per packet, from the largest value | 5.04 | 86; 110 |
 | Rice codes with the best parameter per 32 samples | 4.84 | Not built |
 
-The Rice coder is `bench/alternatives/log_rice_coding/log_rice_coding.patch`. It saves 8 bytes per packet, or an estimated 0.05 written per wire
+That Rice coder, a variant of which was [adopted later](log-cost.md), saves 8 bytes per packet, or an estimated 0.05 written per wire
 byte, for about 20 ns more per observation. That would not reach the target either.
 
 ## What failed
