@@ -1,6 +1,7 @@
 // `callcap node` with generated packets instead of kernel hooks. The kernel removes a hook in 50 to 100 ms
 // while it holds a machine-wide lock, which rules out real hooks for 1,000 nodes on one machine.
 
+#include "cli/allocator_options.h"
 #include "cli/node_arguments.h"
 #include "generated_source.h"
 #include "node/node.h"
@@ -12,6 +13,15 @@ const char* malloc_conf = "narenas:1,oversize_threshold:0,dirty_decay_ms:30000";
 
 namespace callcap {
 namespace {
+
+// A node whose capacity is measured gets the allocator of `callcap node`.
+void configure_allocator(int argument_count, char** arguments, char** /*environment*/) {
+  for (const std::string_view argument : std::span(arguments, argument_count)) {
+    if (argument.starts_with("--generator-threads")) malloc_conf = kNodeAllocatorOptions;
+  }
+}
+
+[[gnu::section(".preinit_array"), gnu::used]] auto* const kConfigureAllocator = configure_allocator;
 
 InjectedCapture generate_capture(const std::string& scenario, const std::vector<std::string>& nodes,
                                  GeneratorOptions options) {

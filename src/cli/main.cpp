@@ -5,6 +5,7 @@
 #include <cstdlib>
 #include <string_view>
 
+#include "cli/allocator_options.h"
 #include "cli/command_line.h"
 #include "cli/commands.h"
 
@@ -14,19 +15,10 @@ const char* malloc_conf = "narenas:1";  // Options for jemalloc.
 
 namespace {
 
-// Packet buffers are reused once per slice, so freed memory is kept for 15 minutes, for requests of any
-// size, instead of being returned to the kernel and faulted in again (journal/transport.md). Huge pages save
-// page faults and TLB misses (journal/cpu-per-observation.md), but clearing them would slow down short
-// commands. By default, nearly every large allocation would trigger a collection of the thread cache.
 void configure_allocator(int argument_count, char** arguments, char** /*environment*/) {
   const std::string_view command = argument_count > 1 ? arguments[1] : "";
-#define BULK_OPTIONS                                                                                     \
-  "oversize_threshold:0,dirty_decay_ms:900000,lg_extent_max_active_fit:20,thp:always,metadata_thp:auto," \
-  "tcache_gc_incr_bytes:16777216"
-  // In one arena, each stage of a slice reuses the memory of the previous one. The threads of split run at
-  // once.
-  if (command == "node") malloc_conf = "narenas:1," BULK_OPTIONS;
-  if (command == "split") malloc_conf = "narenas:2," BULK_OPTIONS;
+  if (command == "node") malloc_conf = callcap::kNodeAllocatorOptions;
+  if (command == "split") malloc_conf = callcap::kSplitAllocatorOptions;
 }
 
 // Runs before the initializers of shared libraries, which allocate.

@@ -86,6 +86,7 @@ Task<> CaptureLoop::run_capture() {
     input.previous_busy_time = previous_busy_time;
     pb::BatchMetadata progress = save_progress();
     progress.set_pending_checkpoint_time(appender_.get_pending_checkpoint_time());
+    const Timestamp input_time = load_.capture_time;
     SharedBytes encoded_batch;
     CaptureResult result = co_await run_in_worker(loop, WorkerPool::kCapture, [&] {
       const Timestamp start = loop.get_monotonic_time();
@@ -97,7 +98,11 @@ Task<> CaptureLoop::run_capture() {
         pb::BatchMetadata& metadata = polled.batch->metadata;
         metadata.MergeFrom(progress);
         add_missing_cursors(polled.peer_updates, metadata);
-        if (sum_sizes(polled.batch->payload_pieces) < options_.min_background_size)
+        // A batch that was shortened to spare the rings counts with the size of a whole interval.
+        const Duration duration =
+            std::clamp(polled.time - input_time, options_.batch_interval / 5, options_.batch_interval);
+        if (sum_sizes(polled.batch->payload_pieces) * options_.batch_interval / duration <
+            options_.min_background_size)
           encoded_batch = encode_batch(metadata, polled.batch->payload_pieces);
       }
       polled.busy_time = loop.get_monotonic_time() - start;
