@@ -61,6 +61,8 @@ class ArchiveWriter {
         sizeof...(Fields), archive_schema::kTypeHashes<ArchiveWriter, Fields...>.back()});
     write_values(fields...);
   }
+  // Only outside a serialize function.
+  void write_sized_bytes(ByteView bytes) { writer_.write_sized_bytes(bytes); }
 
  private:
   void write_values(const auto&... values) {
@@ -141,6 +143,9 @@ class ArchiveReader {
     read_values(field_count, fields...);
   }
 
+  ByteView read_sized_bytes() { return reader_.read_sized_bytes(); }
+
+  void set_failed() { reader_.set_failed(); }
   bool has_failed() const { return reader_.has_failed(); }
   bool is_at_end() const { return reader_.get_remaining().empty(); }
 

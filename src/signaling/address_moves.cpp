@@ -78,16 +78,18 @@ void apply_address_changes(TrackerState& state, const TopologyChange& change) {
   const auto is_affected = [&](const DerivedBinding& derived) {
     return change.owners.contains(derived.binding.local.address);
   };
-  for (Leg* leg : state.legs.list_legs()) {
-    for (const Binding& binding : leg->local_bindings) {
-      if (change.owners.contains(binding.local.address)) expect_successors(state, *leg, binding);
+  EndpointFilter filter;
+  for (const auto& [address, history] : change.owners) filter.add_address(address);
+  state.legs.visit_legs(filter, [&](Leg& leg) {
+    for (const Binding& binding : leg.local_bindings) {
+      if (change.owners.contains(binding.local.address)) expect_successors(state, leg, binding);
     }
-    if (std::ranges::none_of(leg->derived_bindings, is_affected) &&
-        std::ranges::none_of(leg->ended_bindings, is_affected))
-      continue;
-    update_bindings(state, *leg);
-    commit_leg(state, *leg);
-  }
+    if (std::ranges::none_of(leg.derived_bindings, is_affected) &&
+        std::ranges::none_of(leg.ended_bindings, is_affected))
+      return;
+    update_bindings(state, leg);
+    commit_leg(state, leg);
+  });
 }
 
 }  // namespace callcap::signaling

@@ -237,7 +237,7 @@ bool is_earlier_alias(const TrackerState& state, const Leg& leg, const Ancestry&
       ancestry.link_time + kOrderingMargin >= time)
     return false;
   const auto has_alias = [](const Leg* owner, const LegId& id) {
-    return owner && std::ranges::count(owner->aliases, id.tag_hash, &IndexEntry::key) != 0;
+    return owner && std::ranges::count(owner->aliases, id.tag_hash) != 0;
   };
   return has_alias(&leg, ancestry.root) || has_alias(state.legs.find_leg(ancestry.root), leg.id);
 }
@@ -373,7 +373,8 @@ void update_leg_count(TrackerState& state, Leg& leg) {
 void recount_legs_after_loss(TrackerState& state, Timestamp previous_time) {
   const Timestamp due_time = state.signaling_loss_end + kRecountDelay;
   if (due_time <= previous_time || due_time > state.now) return;
-  for (Leg* leg : state.legs.list_legs()) update_leg_count(state, *leg);
+  state.legs.visit_legs([](const PackedLeg& leg) { return leg.get_outline().is_active; },
+                        [&](Leg& leg) { update_leg_count(state, leg); });
 }
 
 }  // namespace callcap::signaling

@@ -24,14 +24,18 @@ TimeRange DecryptionGaps::take_signaling_loss() {
   // Limits the search to a few percent of the time.
   constexpr Duration kIntervalPerLeg = 2;
   if (!unchecked_ranges_.empty() && state_.now >= next_check_time_) {
-    for (const Leg* leg : state_.legs.list_legs()) {
-      for (const Attempt& attempt : leg->get_attempts()) {
-        const auto entry =
-            unchecked_ranges_.find(make_hop_key(attempt.source_host, attempt.destination_host));
-        if (leg->get_end() == 0 && entry != unchecked_ranges_.end())
-          signaling_loss_ = enclose_ranges(signaling_loss_, entry->second);
-      }
-    }
+    const auto check_hop = [&](HostId source, HostId destination) {
+      if (const auto entry = unchecked_ranges_.find(make_hop_key(source, destination));
+          entry != unchecked_ranges_.end())
+        signaling_loss_ = enclose_ranges(signaling_loss_, entry->second);
+      return false;
+    };
+    state_.legs.visit_legs(
+        [&](const PackedLeg& leg) { return leg.get_outline().end == 0 && leg.has_hop(check_hop); },
+        [&](const Leg& leg) {
+          if (leg.get_end() != 0) return;
+          for (const Attempt& attempt : leg.get_attempts()) check_hop(attempt.source_host, attempt.destination_host);
+        });
     unchecked_ranges_.clear();
     next_check_time_ = state_.now + kIntervalPerLeg * static_cast<Duration>(state_.legs.size());
   }
@@ -42,39 +46,50 @@ TimeRange DecryptionGaps::take_signaling_loss() {
   return loss;
 }
 
+bool DecryptionGaps::is_gap_due(uint64_t key, Timestamp attempt_start) const {
+  const auto published = publication_times_.find(key);
+  return ranges_.contains(key) && (published == publication_times_.end() || attempt_start >= published->second);
+}
+
+bool DecryptionGaps::is_setup_lost(const LegOutline& leg) const {
+  return leg.has_sip &&
+         lost_range_.overlaps({leg.start - UnreadableTraffic::kReactionTime, leg.setup_end + kForwardingWindow});
+}
+
 TimeRange DecryptionGaps::find_range(const Leg& leg, Cause cause) const {
   TimeRange result;
   for (const Attempt& attempt : leg.get_attempts()) {
     const uint64_t key = make_key(cause, attempt.source_host, attempt.destination_host);
-    const auto range = ranges_.find(key);
-    const auto published = publication_times_.find(key);
-    if (range != ranges_.end() &&
-        (published == publication_times_.end() || attempt.start >= published->second))
-      result = enclose_ranges(result, range->second);
+    if (is_gap_due(key, attempt.start)) result = enclose_ranges(result, ranges_.at(key));
   }
   // The lost bytes can be a whole attempt, of which the leg has no other sign.
-  const Timestamp setup_end = leg.get_answer_time() != 0 ? leg.get_answer_time()
-                              : leg.get_end() != 0       ? leg.get_end()
-                                                         : kMaxTimestamp;
-  if (cause == Cause::kLostSegment && leg.has_sip &&
-      lost_range_.overlaps({leg.start - UnreadableTraffic::kReactionTime, setup_end + kForwardingWindow}))
+  if (cause == Cause::kLostSegment && is_setup_lost(LegOutline(leg)))
     result = enclose_ranges(result, lost_range_);
   return result;
 }
 
 void DecryptionGaps::publish_gaps(Timestamp time) {
   if (first_time_ >= time) return;
-  for (const Leg* leg : state_.legs.list_legs()) {
+  const auto may_have_gap = [&](const PackedLeg& leg) {
+    const auto has_new_range = [&](HostId source, HostId destination) {
+      for (size_t index = 0; index < DecryptionFailure::kCauseCount; ++index) {
+        if (is_gap_due(make_key(static_cast<Cause>(index), source, destination), leg.get_outline().last_attempt_start)) return true;
+      }
+      return false;
+    };
+    return is_setup_lost(leg.get_outline()) || leg.has_hop(has_new_range);
+  };
+  state_.legs.visit_legs(may_have_gap, [&](const Leg& leg) {
     for (size_t index = 0; index < DecryptionFailure::kCauseCount; ++index) {
       const auto cause = static_cast<Cause>(index);
-      const TimeRange range = find_range(*leg, cause);
-      if (range.is_empty() || leg->admission == Admission::kShed) continue;
-      publish_gap(state_, *leg, range, get_gap_reason_name(GapReason::kEncrypted),
+      const TimeRange range = find_range(leg, cause);
+      if (range.is_empty() || leg.admission == Admission::kShed) continue;
+      publish_gap(state_, leg, range, get_gap_reason_name(GapReason::kEncrypted),
                   kDecryptionFailureTexts[index].description);
       // A message that was not read can announce media on any node.
       state_.output.records.back().mutable_gap()->set_affects_all_nodes(true);
     }
-  }
+  });
   std::erase_if(publication_times_, [&](const auto& entry) { return entry.second + kMinute < state_.now; });
   for (const auto& [key, range] : std::exchange(ranges_, {})) publication_times_[key] = state_.now;
   lost_range_ = {};

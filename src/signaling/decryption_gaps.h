@@ -35,6 +35,9 @@ class DecryptionGaps {
   uint64_t make_key(Cause cause, HostId first, HostId second) const {
     return make_hop_key(first, second) + static_cast<uint64_t>(cause);
   }
+  // True if `ranges_` has `key`, and an attempt with that start has no gap for it yet.
+  bool is_gap_due(uint64_t key, Timestamp attempt_start) const;
+  bool is_setup_lost(const LegOutline& leg) const;
   // Returns the time of the failures with `cause` for which `leg` needs a further gap.
   TimeRange find_range(const Leg& leg, Cause cause) const;
 

@@ -28,14 +28,8 @@ bool may_have_encrypted_attempt(const TrackerState& state, const Leg& leg) {
   return dialog.has_record_before_delete || dialog.delete_time > find_failure_time(leg) + kForwardingWindow;
 }
 
-Timestamp get_setup_end(const Leg& leg) {
-  return leg.get_answer_time() != 0 ? leg.get_answer_time()
-         : leg.get_end() != 0       ? leg.get_end()
-                                    : kMaxTimestamp;
-}
-
 void check_setup(TrackerState& state, Leg& leg) {
-  if (get_setup_end(leg) == kMaxTimestamp || std::exchange(leg.encrypted_dialog.is_setup_checked, true))
+  if (leg.get_setup_end() == kMaxTimestamp || std::exchange(leg.encrypted_dialog.is_setup_checked, true))
     return;
   if (state.unreadable.has_sent_sip_since(leg.start))
     report_possible_attempt(state, leg, {leg.start, state.now + 1});
@@ -51,7 +45,7 @@ void check_setup(TrackerState& state, Leg& leg) {
 
 void report_possible_attempt(TrackerState& state, const Leg& leg, const TimeRange& range) {
   const bool is_forwarder = leg.is_transit || leg.is_originated;
-  if (is_forwarder && range.overlaps({leg.start, get_setup_end(leg)})) {
+  if (is_forwarder && range.overlaps({leg.start, leg.get_setup_end()})) {
     publish_gap(state, leg, {leg.start, state.now + 1}, kUnreadTlsReason,
                 "TLS records that were neither decrypted nor copied may be a parallel attempt");
   }

@@ -129,7 +129,7 @@ void expire_link_keys(TrackerState& state, Leg& leg) {
   warn_about_link_gap(state, leg);
   const bool is_proxied = leg.is_transit && leg.children.empty() && leg.unmatched_keys.empty();
   if (leg.has_sip && !is_proxied) {
-    for (const IndexEntry& entry : leg.link_keys) state.legs.get_expired_link_index().add_key(leg, entry.key);
+    for (const uint64_t key : leg.link_keys) state.legs.get_expired_link_index().add_key(leg, key);
   }
   if (leg.has_sip && is_proxied) keep_for_returned_legs(state, leg);
   state.legs.get_link_index().remove_leg(leg);

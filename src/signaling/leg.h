@@ -136,14 +136,6 @@ struct OpenGap {
   void serialize(auto& archive) { archive(kind, start, node, key); }
 };
 
-// The entry of a leg in a LegIndex.
-struct IndexEntry {
-  uint64_t key = 0;
-  uint32_t index = 0;  // Among the legs with that key.
-
-  void serialize(auto& archive) { archive(key); }
-};
-
 struct Ancestry {
   LegId root;
   Timestamp link_time = 0;
@@ -420,9 +412,9 @@ struct FirstMessage {
 
 // The entries of a leg in the indexes and queues of LegTable.
 struct LegTableEntries {
-  std::vector<IndexEntry> link_keys;
-  std::vector<IndexEntry> expired_link_keys;
-  std::vector<IndexEntry> aliases;
+  std::vector<uint64_t> link_keys;
+  std::vector<uint64_t> expired_link_keys;
+  std::vector<uint64_t> aliases;
   Timestamp eviction_time = 0;  // See LegTable::set_evictable. 0 unless it is evictable.
   Timestamp timer = 0;
   uint64_t measured_size = 0;  // See LegTable::update_size.

@@ -1,57 +1,76 @@
 #include "signaling/leg_index.h"
 
+#include "signaling/leg_table.h"
+
 namespace callcap::signaling {
 
-bool LegIndex::has_key(const Leg& leg, uint64_t key) const {
-  return std::ranges::count(leg.*entries_, key, &IndexEntry::key) != 0;
-}
+bool LegIndex::has_key(const Leg& leg, uint64_t key) const { return std::ranges::count(leg.*keys_, key) != 0; }
 
 size_t LegIndex::count_legs(uint64_t key) const {
-  const auto entry = legs_by_key_.find(key);
-  return entry == legs_by_key_.end() ? 0 : entry->second.size();
+  const auto shared = shared_keys_.find(key);
+  return shared == shared_keys_.end() ? unique_keys_.count(key) : shared->second.size();
+}
+
+absl::InlinedVector<LegId, 4> LegIndex::find_leg_ids(uint64_t key) const {
+  if (const auto unique = unique_keys_.find(key); unique != unique_keys_.end()) return {unique->second};
+  const auto shared = shared_keys_.find(key);
+  if (shared == shared_keys_.end() || shared->second.size() > kMaxLegsPerKey) return {};
+  absl::InlinedVector<LegId, 4> ids(shared->second.begin(), shared->second.end());
+  std::ranges::sort(ids);
+  return ids;
 }
 
 std::vector<Leg*> LegIndex::find_legs(uint64_t key) const {
-  const auto entry = legs_by_key_.find(key);
-  if (entry == legs_by_key_.end() || entry->second.size() > kMaxLegsPerKey) return {};
-  std::vector<Leg*> legs(entry->second.begin(), entry->second.end());
-  std::ranges::sort(legs, {}, &Leg::id);
+  std::vector<Leg*> legs;
+  for (const LegId& id : find_leg_ids(key)) legs.push_back(table_.find_leg(id));
   return legs;
 }
 
 void LegIndex::add_key(Leg& leg, uint64_t key) {
   if (has_key(leg, key)) return;
-  std::vector<IndexEntry>& entries = leg.*entries_;
-  if (entries.size() == max_key_count_) remove_key(leg, entries.back().key);
-  index_entry(leg, entries.emplace_back(IndexEntry{key}));
+  std::vector<uint64_t>& keys = leg.*keys_;
+  if (keys.size() == max_key_count_) remove_key(leg, keys.back());
+  keys.push_back(key);
+  insert_entry(key, leg.id);
 }
 
 void LegIndex::remove_key(Leg& leg, uint64_t key) {
-  const auto entry = std::ranges::find(leg.*entries_, key, &IndexEntry::key);
-  const auto position = legs_by_key_.find(key);
-  auto& legs = position->second;
-  legs[entry->index] = legs.back();
-  std::ranges::find(legs.back()->*entries_, key, &IndexEntry::key)->index = entry->index;
-  legs.pop_back();
-  if (legs.empty()) legs_by_key_.erase(position);
-  (leg.*entries_).erase(entry);
+  erase_entry(key, leg.id);
+  std::erase(leg.*keys_, key);
 }
 
-void LegIndex::add_leg(Leg& leg) {
-  for (IndexEntry& entry : leg.*entries_) index_entry(leg, entry);
+void LegIndex::add_leg(const Leg& leg) {
+  for (const uint64_t key : leg.*keys_) insert_entry(key, leg.id);
 }
 
 void LegIndex::remove_leg(Leg& leg) {
-  std::vector<IndexEntry>& entries = leg.*entries_;
-  for (const IndexEntry& entry : entries) prefetch_key(entry.key);
-  while (!entries.empty()) remove_key(leg, entries.back().key);
-  entries.shrink_to_fit();
+  const std::vector<uint64_t> keys = std::exchange(leg.*keys_, {});
+  for (const uint64_t key : keys) prefetch_key(key);
+  for (const uint64_t key : keys) erase_entry(key, leg.id);
 }
 
-void LegIndex::index_entry(Leg& leg, IndexEntry& entry) {
-  auto& legs = legs_by_key_[entry.key];
-  entry.index = legs.size();
-  legs.push_back(&leg);
+void LegIndex::insert_entry(uint64_t key, const LegId& id) {
+  if (const auto shared = shared_keys_.find(key); shared != shared_keys_.end()) {
+    shared->second.insert(id);
+  } else if (const auto [unique, is_new] = unique_keys_.try_emplace(key, id); !is_new) {
+    shared_keys_[key] = {unique->second, id};
+    unique_keys_.erase(unique);
+  }
+}
+
+void LegIndex::erase_entry(uint64_t key, const LegId& id) {
+  const auto shared = shared_keys_.find(key);
+  if (shared == shared_keys_.end()) {
+    unique_keys_.erase(key);
+    return;
+  }
+  absl::flat_hash_set<LegId>& ids = shared->second;
+  ids.erase(id);
+  if (ids.empty()) {
+    shared_keys_.erase(shared);
+  } else if (ids.size() == kMaxLegsPerKey) {
+    ids.rehash(0);  // An iteration takes time proportional to the capacity.
+  }
 }
 
 }  // namespace callcap::signaling

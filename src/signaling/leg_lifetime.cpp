@@ -131,8 +131,10 @@ void run_leg_timers(TrackerState& state, Timestamp time) {
     report_media_state(state, *leg);
     update_bindings(state, *leg);
     commit_leg(state, *leg);
+    state.legs.pack_idle_leg(*leg, state.now);
   }
   state.now = std::max(state.now, time);
+  state.legs.pack_looked_up_legs(state.now);
   recount_legs_after_loss(state, previous_time);
 }
 

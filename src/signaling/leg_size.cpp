@@ -5,9 +5,6 @@
 namespace callcap::signaling {
 namespace {
 
-// Of the table, its timer queue and its alias index.
-constexpr size_t kIndexSizePerLeg = 256;
-
 // An archive that adds up the contents of the containers in a field list.
 class ContainerSizeCounter {
  public:

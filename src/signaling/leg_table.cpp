@@ -1,21 +1,67 @@
 #include "signaling/leg_table.h"
 
+#include "base/status.h"
 #include "signaling/leg_prefetch.h"
 #include "signaling/leg_size.h"
 
 namespace callcap::signaling {
+namespace {
 
 constexpr Duration kTimerInterval = 100 * kMillisecond;
+// Most calls are answered or rejected within this time of their last message.
+constexpr Duration kSetupActivityTimeout = 10 * kSecond;
+
+// The media of a leg with a local port uses the leg in every slice.
+bool is_idle(const Leg& leg, Timestamp now) {
+  return leg.publication_deadline == 0 &&
+         (!leg.has_pending_attempt() || now > leg.last_signaling_time + kSetupActivityTimeout) &&
+         std::ranges::all_of(leg.local_bindings, [](const Binding& binding) { return binding.local.port == 0; });
+}
+
+std::shared_ptr<PackedLeg> pack_leg(Leg& leg) {
+  const uint64_t measured_size = std::exchange(leg.measured_size, 0);
+  auto packed = std::make_shared<PackedLeg>(leg);
+  packed->measured_size = leg.measured_size = measured_size;
+  return packed;
+}
+
+}  // namespace
+
+Leg& LegTable::unpack_entry(Entry& entry) {
+  entry.leg = PackedLeg::unpack_leg(entry.packed->get_bytes());
+  CALLCAP_CHECK(entry.leg != nullptr);
+  entry.leg->measured_size = std::exchange(entry.packed, nullptr)->measured_size;
+  return *entry.leg;
+}
 
 Leg* LegTable::find_leg(const LegId& id) const {
   const auto entry = legs_.find(id);
-  return entry == legs_.end() ? nullptr : entry->second.get();
+  if (entry == legs_.end()) return nullptr;
+  if (entry->second.leg) return entry->second.leg.get();
+  looked_up_legs_.push_back(id);
+  return &unpack_entry(entry->second);
 }
 
-Leg& LegTable::insert_leg(Leg leg) {
+std::optional<LegOutline> LegTable::find_outline(const LegId& id) const {
+  const auto entry = legs_.find(id);
+  if (entry == legs_.end()) return std::nullopt;
+  const auto& [leg, packed] = entry->second;
+  return leg ? LegOutline(*leg) : packed->get_outline();
+}
+
+MediaNodeIds LegTable::list_media_nodes(const LegId& id) const {
+  const auto entry = legs_.find(id);
+  if (entry == legs_.end()) return {};
+  const auto& [leg, packed] = entry->second;
+  return leg ? list_media_node_ids(*leg) : packed->get_media_nodes();
+}
+
+Leg& LegTable::insert_leg(std::unique_ptr<Leg> new_leg) {
+  Leg& leg = *new_leg;
   alias_index_.prefetch_key(leg.id.call_id_hash);
-  std::unique_ptr<Leg>& entry = legs_[leg.id];
-  if (entry) return *entry;
+  const auto [entry, is_new] = legs_.try_emplace(leg.id);
+  if (!is_new) return *find_leg(leg.id);
+  entry->second.leg = std::move(new_leg);
   if (leg.timer != 0) add_timer(leg.timer, leg.id);
   if (leg.measured_size == 0) leg.measured_size = measure_leg(leg);
   total_size_ += leg.measured_size;
@@ -23,30 +69,74 @@ Leg& LegTable::insert_leg(Leg leg) {
     evictable_legs_.emplace(leg.eviction_time, leg.id);
     evictable_size_ += leg.measured_size;
   }
-  entry = std::make_unique<Leg>(std::move(leg));
-  link_index_.add_leg(*entry);
-  expired_link_index_.add_leg(*entry);
-  alias_index_.add_leg(*entry);
-  entry->aliases.reserve(2);
-  alias_index_.add_key(*entry, entry->id.call_id_hash);
-  return *entry;
+  link_index_.add_leg(leg);
+  expired_link_index_.add_leg(leg);
+  alias_index_.add_leg(leg);
+  leg.aliases.reserve(2);
+  alias_index_.add_key(leg, leg.id.call_id_hash);
+  return leg;
 }
 
 void LegTable::erase_leg(LegId id) {
   alias_index_.prefetch_key(id.call_id_hash);
-  const auto entry = legs_.find(id);
-  link_index_.remove_leg(*entry->second);
-  expired_link_index_.remove_leg(*entry->second);
-  alias_index_.remove_leg(*entry->second);
-  set_evictable(*entry->second, false, 0);
-  total_size_ -= entry->second->measured_size;
-  legs_.erase(entry);
+  Leg& leg = *find_leg(id);
+  link_index_.remove_leg(leg);
+  expired_link_index_.remove_leg(leg);
+  alias_index_.remove_leg(leg);
+  set_evictable(leg, false, 0);
+  total_size_ -= leg.measured_size;
+  legs_.erase(id);
 }
 
-void LegTable::update_size(Leg& leg) {
-  const size_t previous_size = std::exchange(leg.measured_size, measure_leg(leg));
-  total_size_ = total_size_ - previous_size + leg.measured_size;
-  if (leg.eviction_time != 0) evictable_size_ = evictable_size_ - previous_size + leg.measured_size;
+void LegTable::update_size(Leg& leg) { set_measured_size(leg, measure_leg(leg)); }
+
+void LegTable::set_measured_size(Leg& leg, size_t size) {
+  const size_t previous_size = std::exchange(leg.measured_size, size);
+  total_size_ = total_size_ - previous_size + size;
+  if (leg.eviction_time != 0) evictable_size_ = evictable_size_ - previous_size + size;
+}
+
+void LegTable::pack_idle_leg(Leg& leg, Timestamp now) {
+  if (!is_idle(leg, now)) return;
+  const std::shared_ptr<PackedLeg> packed = pack_leg(leg);
+  set_measured_size(leg, packed->measured_size = packed->get_memory_size() + kIndexSizePerLeg);
+  legs_.at(leg.id) = {.packed = packed};
+}
+
+void LegTable::repack_idle_leg(Leg& leg, Timestamp now) {
+  if (is_idle(leg, now)) legs_.at(leg.id) = {.packed = pack_leg(leg)};
+}
+
+void LegTable::pack_looked_up_legs(Timestamp now) {
+  if (now < repacking_time_ + kSecond) return;
+  repacking_time_ = now;
+  for (const LegId& id : std::exchange(earlier_looked_up_legs_, std::exchange(looked_up_legs_, {}))) {
+    if (const auto entry = legs_.find(id); entry != legs_.end() && entry->second.leg)
+      repack_idle_leg(*entry->second.leg, now);
+  }
+}
+
+LegSnapshot LegTable::take_snapshot() const {
+  constexpr size_t kPrefetchDistance = 8;
+  std::vector<const Entry*> entries;
+  entries.reserve(legs_.size());
+  for (const auto& [id, entry] : legs_) entries.push_back(&entry);
+  LegSnapshot snapshot;
+  snapshot.reserve(entries.size());
+  for (size_t index = 0; index < entries.size(); ++index) {
+    const auto get_entry = [&](size_t distance) { return entries[std::min(index + distance, entries.size() - 1)]; };
+    prefetch_entry(*get_entry(kPrefetchDistance), 0);
+    if (Leg* leg = get_entry(kPrefetchDistance / 2)->leg.get()) prefetch_leg<1>(*leg);
+    snapshot.push_back(entries[index]->leg ? pack_leg(*entries[index]->leg) : entries[index]->packed);
+  }
+  return snapshot;
+}
+
+void LegTable::prefetch_entry(const Entry& entry, int level) {
+  if (entry.leg) return level == 0 ? prefetch_leg<0>(*entry.leg) : prefetch_leg<1>(*entry.leg);
+  // The reference count precedes the object.
+  if (level == 0) return prefetch_memory(reinterpret_cast<const char*>(entry.packed.get()) - 8, sizeof(PackedLeg));
+  prefetch_memory(entry.packed->get_bytes().data(), entry.packed->get_bytes().size());
 }
 
 TableUse LegTable::get_total_use(size_t max_count, size_t max_size) const {
@@ -59,14 +149,25 @@ TableUse LegTable::get_retained_use(size_t max_count, size_t max_size) const {
                             {TableUse::Table::kLegs, total_size_ - evictable_size_, max_size});
 }
 
-std::vector<Leg*> LegTable::list_legs() const {
-  std::vector<std::pair<LegId, Leg*>> entries;
-  entries.reserve(legs_.size());
-  for (const auto& [id, leg] : legs_) entries.emplace_back(id, leg.get());
-  std::ranges::sort(entries);
-  std::vector<Leg*> legs;
-  for (const auto& [id, leg] : entries) legs.push_back(leg);
-  return legs;
+void LegTable::visit_legs(absl::FunctionRef<bool(const PackedLeg&)> may_match,
+                          absl::FunctionRef<void(Leg&)> visit) {
+  std::vector<LegId> ids;
+  for (const auto& [id, entry] : legs_) {
+    if (entry.leg || may_match(*entry.packed)) ids.push_back(id);
+  }
+  std::ranges::sort(ids);
+  for (const LegId& id : ids) {
+    Entry& entry = legs_.at(id);
+    const bool was_packed = !entry.leg;
+    Leg& leg = was_packed ? unpack_entry(entry) : *entry.leg;
+    visit(leg);
+    // Otherwise one visit could multiply the memory of the table.
+    if (was_packed) legs_.at(id) = {.packed = pack_leg(leg)};
+  }
+}
+
+void LegTable::visit_legs(const EndpointFilter& filter, absl::FunctionRef<void(Leg&)> visit) {
+  visit_legs([&](const PackedLeg& leg) { return leg.may_match(filter); }, visit);
 }
 
 void LegTable::set_evictable(Leg& leg, bool is_evictable, Timestamp now) {
@@ -99,9 +200,10 @@ void LegTable::add_timer(Timestamp time, const LegId& id) {
 void LegTable::prefetch_timer_legs(const std::vector<Timer>& timers) const {
   if (timers.size() < 6) return;
   legs_.prefetch(timers.end()[-6].second);
-  if (Leg* leg = find_leg(timers.end()[-4].second)) prefetch_leg<0>(*leg);
-  const auto& [time, id] = timers.end()[-2];
-  if (Leg* leg = find_leg(id); leg && leg->timer == time) prefetch_leg<1>(*leg);
+  for (const int level : {0, 1}) {
+    if (const auto entry = legs_.find(timers.end()[2 * level - 4].second); entry != legs_.end())
+      prefetch_entry(entry->second, level);
+  }
 }
 
 Leg* LegTable::take_expired_timer(Timestamp now) {
@@ -113,8 +215,11 @@ Leg* LegTable::take_expired_timer(Timestamp now) {
     timers.pop_back();
     prefetch_timer_legs(timers);
     if (timers.empty()) timers_.erase(timers_.begin());
-    Leg* leg = find_leg(id);
-    if (leg && leg->timer == time) return leg;
+    const auto entry = legs_.find(id);
+    if (entry == legs_.end()) continue;
+    const auto& [leg, packed] = entry->second;
+    if ((leg ? leg->timer : packed->get_outline().timer) == time)
+      return leg ? leg.get() : &unpack_entry(entry->second);
   }
   return nullptr;
 }

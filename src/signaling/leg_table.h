@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <map>
 #include <memory>
@@ -9,16 +10,27 @@
 #include "base/table_use.h"
 #include "signaling/leg_index.h"
 #include "signaling/leg_limits.h"
+#include "signaling/packed_leg.h"
 
 namespace callcap::signaling {
 
-// Owns the legs, their indexes and their timers. A leg's address is stable until it is erased.
+// All legs at one time. It does not refer to the table, so any thread may use it.
+using LegSnapshot = std::vector<std::shared_ptr<const PackedLeg>>;
+
+// Owns the legs, their indexes and their timers. An idle leg is held as a PackedLeg until it is next used. That
+// has no effect on the content of a leg. A Leg is valid until it is erased, or until a pack function is called.
 class LegTable {
  public:
+  LegTable() = default;
+  LegTable(const LegTable&) = delete;
+
   size_t size() const { return legs_.size(); }
   Leg* find_leg(const LegId& id) const;
+  // These two leave a leg packed.
+  std::optional<LegOutline> find_outline(const LegId& id) const;
+  MediaNodeIds list_media_nodes(const LegId& id) const;
   // Starts the timer of `leg` if it is set.
-  Leg& insert_leg(Leg leg);
+  Leg& insert_leg(std::unique_ptr<Leg> leg);
   void erase_leg(LegId id);
 
   // By the values that can link another leg to them.
@@ -49,10 +61,26 @@ class LegTable {
   // Returns the next leg whose timer expired by `now`, or null. The caller sets Leg::timer to 0.
   Leg* take_expired_timer(Timestamp now);
 
-  // In order of id.
-  std::vector<Leg*> list_legs() const;
+  // Visits legs in order of id. It skips the packed ones for which `may_match` is false. `visit` must not erase a
+  // leg, or keep a reference to one.
+  void visit_legs(absl::FunctionRef<bool(const PackedLeg&)> may_match, absl::FunctionRef<void(Leg&)> visit);
+  void visit_legs(const EndpointFilter& filter, absl::FunctionRef<void(Leg&)> visit);
+
+  // If `leg` is idle, packs it and counts it with its packed size.
+  void pack_idle_leg(Leg& leg, Timestamp now);
+  // Packs the idle legs that find_leg unpacked over a second ago.
+  void pack_looked_up_legs(Timestamp now);
+  // Like pack_idle_leg, but the counted size stays, so the time of the call has no effect on a replay.
+  void repack_idle_leg(Leg& leg, Timestamp now);
+  LegSnapshot take_snapshot() const;
 
  private:
+  // Has exactly one of the two.
+  struct Entry {
+    std::unique_ptr<Leg> leg;
+    std::shared_ptr<const PackedLeg> packed;
+  };
+
   using Timer = std::pair<Timestamp, LegId>;
 
   struct TimerBucket {
@@ -60,17 +88,25 @@ class LegTable {
     bool is_sorted = false;  // In descending order.
   };
 
+  static Leg& unpack_entry(Entry& entry);
+  // Level 1 reads the memory of level 0.
+  static void prefetch_entry(const Entry& entry, int level);
+  void set_measured_size(Leg& leg, size_t size);
   void add_timer(Timestamp time, const LegId& id);
   // `timers` are those that expire next, in descending order.
   void prefetch_timer_legs(const std::vector<Timer>& timers) const;
 
-  absl::flat_hash_map<LegId, std::unique_ptr<Leg>> legs_;
+  mutable absl::flat_hash_map<LegId, Entry> legs_;
+  // The legs that find_leg has unpacked since `repacking_time_`, and in the interval before it.
+  mutable std::vector<LegId> looked_up_legs_;
+  std::vector<LegId> earlier_looked_up_legs_;
+  Timestamp repacking_time_ = 0;
   absl::btree_set<std::pair<Timestamp, LegId>> evictable_legs_;
   size_t total_size_ = 0;
   size_t evictable_size_ = 0;
-  LegIndex link_index_{&Leg::link_keys, kMaxLinkKeyCount};
-  LegIndex expired_link_index_{&Leg::expired_link_keys, kMaxLinkKeyCount};
-  LegIndex alias_index_{&Leg::aliases, kMaxAliasCount};
+  LegIndex link_index_{*this, &Leg::link_keys, kMaxLinkKeyCount};
+  LegIndex expired_link_index_{*this, &Leg::expired_link_keys, kMaxLinkKeyCount};
+  LegIndex alias_index_{*this, &Leg::aliases, kMaxAliasCount};
   // An entry that differs from its leg's timer is obsolete.
   std::map<int64_t, TimerBucket> timers_;  // By interval number.
 };

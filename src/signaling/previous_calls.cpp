@@ -66,14 +66,14 @@ Leg& restart_leg(TrackerState& state, Leg& leg) {
     leg.previous_calls.back().open_state = serialize_leg_state(state, leg);
   LegBindings inherited = take_inherited_bindings(state, leg);
   std::vector<PreviousCall> previous_calls = std::move(leg.previous_calls);
-  const std::vector<IndexEntry> aliases = leg.aliases;
+  const std::vector<uint64_t> aliases = leg.aliases;
   remove_leg(state, leg, true);
   Leg& next = state.create_leg(id);
   next.previous_calls = std::move(previous_calls);
   next.first_message.loss_end = loss_end;
   static_cast<LegBindings&>(next) = std::move(inherited);
-  for (const IndexEntry& alias : std::span(aliases).last(std::min(aliases.size(), kMaxAliasCount / 2)))
-    state.legs.get_alias_index().add_key(next, alias.key);
+  for (const uint64_t alias : std::span(aliases).last(std::min(aliases.size(), kMaxAliasCount / 2)))
+    state.legs.get_alias_index().add_key(next, alias);
   if (exceeds_previous_call_limit(state, next)) decide_admission(state, next);
   return next;
 }

@@ -302,9 +302,9 @@ void RelayHandler::apply_command(Leg& leg, const RelayMessage& command, const Ho
   transaction.media_index = command.media_index.value_or(0);
 
   // The relay may know a leg whose start this node missed by the tag of its other party.
-  for (const IndexEntry& alias : leg.aliases) {
-    if (leg.has_sip && leg.is_start_missed && alias.key != leg.id.call_id_hash)
-      send_reversed_leg(state_, leg, hop, {leg.id.call_id_hash, alias.key});
+  for (const uint64_t alias : leg.aliases) {
+    if (leg.has_sip && leg.is_start_missed && alias != leg.id.call_id_hash)
+      send_reversed_leg(state_, leg, hop, {leg.id.call_id_hash, alias});
   }
   // Another node's bindings can have created the leg.
   leg.is_start_missed |= leg.start == 0 && command.operation == RelayOperation::kDelete;

@@ -6,6 +6,23 @@
 #include "signaling/leg_records.h"
 
 namespace callcap::signaling {
+namespace {
+
+struct HopGap {
+  SharedGaps::Cause cause;
+  GapReason reason;
+  const char* message;
+};
+
+constexpr HopGap kHopGaps[] = {
+    {SharedGaps::Cause::kOverflow, GapReason::kLimitExceeded,
+     "packets on a SIP hop exceeded a reassembly limit, which may hide a media address"},
+    {SharedGaps::Cause::kCompression, GapReason::kUndecodedTraffic,
+     "a SIP hop has compressed messages that cannot be read"},
+    {SharedGaps::Cause::kMissingCopy, GapReason::kEncrypted,
+     "a TLS record between the hosts of a hop has no HEP copy"}};
+
+}  // namespace
 
 void SharedGaps::add_hop_gap(Cause cause, const HostPair& hosts, const TimeRange& range) {
   const Hop hop = state_.resolve_hop({hosts.source}, {hosts.destination}, Direction::kIngress);
@@ -27,24 +44,29 @@ void SharedGaps::extend_range(uint64_t key, const TimeRange& range) {
 
 void SharedGaps::publish_gaps(Timestamp time) {
   if (first_time_ >= time) return;
-  for (const Leg* leg : state_.legs.list_legs()) {
+  const auto has_range = [&](HostId source, HostId destination) {
+    return std::ranges::any_of(kHopGaps, [&](const HopGap& gap) {
+      return ranges_.contains(make_key(gap.cause, source, destination));
+    });
+  };
+  const auto may_have_gap = [&](const PackedLeg& leg) {
+    const LegOutline& outline = leg.get_outline();
+    return ranges_.contains(make_call_id_key(outline.id.call_id_hash)) ||
+           missing_copy_range_.overlaps({outline.start, outline.setup_end}) || leg.has_hop(has_range);
+  };
+  state_.legs.visit_legs(may_have_gap, [&](const Leg& leg) {
     const auto publish_range = [&](uint64_t key, GapReason reason, std::string_view message) {
       if (const auto entry = ranges_.find(key); entry != ranges_.end())
-        publish_gap(state_, *leg, entry->second, get_gap_reason_name(reason), message);
+        publish_gap(state_, leg, entry->second, get_gap_reason_name(reason), message);
     };
-    publish_range(make_call_id_key(leg->id.call_id_hash), GapReason::kAmbiguous,
+    publish_range(make_call_id_key(leg.id.call_id_hash), GapReason::kAmbiguous,
                   "a message without tags matches several calls with one Call-ID");
-    report_possible_attempt(state_, *leg, missing_copy_range_);
-    for (const Attempt& attempt : leg->get_attempts()) {
-      publish_range(make_key(Cause::kOverflow, attempt.source_host, attempt.destination_host),
-                    GapReason::kLimitExceeded,
-                    "packets on a SIP hop exceeded a reassembly limit, which may hide a media address");
-      publish_range(make_key(Cause::kCompression, attempt.source_host, attempt.destination_host),
-                    GapReason::kUndecodedTraffic, "a SIP hop has compressed messages that cannot be read");
-      publish_range(make_key(Cause::kMissingCopy, attempt.source_host, attempt.destination_host),
-                    GapReason::kEncrypted, "a TLS record between the hosts of a hop has no HEP copy");
+    report_possible_attempt(state_, leg, missing_copy_range_);
+    for (const Attempt& attempt : leg.get_attempts()) {
+      for (const HopGap& gap : kHopGaps)
+        publish_range(make_key(gap.cause, attempt.source_host, attempt.destination_host), gap.reason, gap.message);
     }
-  }
+  });
   ranges_.clear();
   missing_copy_range_ = {};
   first_time_ = kMaxTimestamp;

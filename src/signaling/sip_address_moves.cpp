@@ -199,7 +199,7 @@ void SipAddressMoves::add_topology_change(const Topology& previous, const Topolo
         !has_owned_address(previous, state_.options.node, address)) {
       // The legs that this node originates next continue the attempts that it saw before it was known as an
       // owner.
-      for (Leg* leg : state_.legs.list_legs()) leg->adopt_attempts(address);
+      state_.legs.visit_legs(EndpointFilter(address), [&](Leg& leg) { leg.adopt_attempts(address); });
     }
   }
 }
@@ -210,9 +210,9 @@ void SipAddressMoves::apply_due_moves(Timestamp time) {
     if (is_confirmation(state_.topology->get_history(move.address), move.range.start + kAddressMoveMargin))
       return true;
     MoveUpdate update(state_, move.address, move.range);
-    for (Leg* leg : state_.legs.list_legs()) {
-      if (has_sip_address(*leg, move.address)) update.update_leg(*leg);
-    }
+    state_.legs.visit_legs(EndpointFilter(move.address), [&](Leg& leg) {
+      if (has_sip_address(leg, move.address)) update.update_leg(leg);
+    });
     return true;
   });
 }

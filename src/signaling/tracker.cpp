@@ -145,10 +145,13 @@ class Tracker::Implementation : public SignalingSink {
     sip_moves_.apply_due_moves(kMaxTimestamp);
     shared_gaps_.publish_gaps(kMaxTimestamp);
     decryption_gaps_.publish_gaps(kMaxTimestamp);
-    const std::vector<Leg*> legs = state_.legs.list_legs();
-    for (Leg* leg : legs) decide_admission(state_, *leg);
+    const auto is_unfinished = [](const PackedLeg& leg) {
+      const LegOutline& outline = leg.get_outline();
+      return !outline.is_admitted || outline.has_unpublished_change || outline.is_publication_scheduled;
+    };
+    state_.legs.visit_legs(is_unfinished, [this](Leg& leg) { decide_admission(state_, leg); });
     undecoded_.publish_events(kMaxTimestamp);
-    for (Leg* leg : legs) flush_leg(state_, *leg);
+    state_.legs.visit_legs(is_unfinished, [this](Leg& leg) { flush_leg(state_, leg); });
   }
 
   TableUse get_fullest_table() const {
@@ -460,23 +463,15 @@ void Tracker::add_media_bridge(const MediaBridge& bridge) {
 }
 
 Timestamp Tracker::find_dialog_end(const LegId& leg, Timestamp time) const {
-  const Leg* entry = implementation_->get_state().legs.find_leg(leg);
-  if (!entry || !entry->has_sip || entry->start > time ||
-      entry->get_acknowledgement() == Acknowledgement::kBypassing)
-    return 0;
-  return entry->get_end() == 0 ? kMaxTimestamp : entry->get_end();
+  const std::optional<LegOutline> outline = implementation_->get_state().legs.find_outline(leg);
+  if (!outline || !outline->has_sip || outline->start > time || !outline->is_in_route) return 0;
+  return outline->end == 0 ? kMaxTimestamp : outline->end;
 }
 
 std::vector<std::string> Tracker::list_media_nodes(const LegId& leg) {
   TrackerState& state = implementation_->get_state();
-  const Leg* entry = state.legs.find_leg(leg);
-  if (!entry) return {};
   std::vector<std::string> nodes;
-  for (const Expectation& expectation : entry->expectations) {
-    const std::string& node = state.node_names[expectation.node];
-    if (expectation.binding_key != 0 && expectation.node != kThisNode && std::ranges::count(nodes, node) == 0)
-      nodes.push_back(node);
-  }
+  for (const NodeId node : state.legs.list_media_nodes(leg)) nodes.push_back(state.node_names[node]);
   return nodes;
 }
 
@@ -515,8 +510,9 @@ void Tracker::set_clock_offset(Duration offset) { implementation_->get_input().s
 Duration Tracker::get_clock_offset() const { return implementation_->get_input().get_clock_offset(); }
 
 bool Tracker::has_unpublished_leg(uint64_t call_id_hash) const {
-  return std::ranges::any_of(implementation_->get_state().legs.get_alias_index().find_legs(call_id_hash),
-                             [](const Leg* leg) { return leg->unpublished_change_time != 0; });
+  const LegTable& legs = implementation_->get_state().legs;
+  return std::ranges::any_of(legs.get_alias_index().find_leg_ids(call_id_hash),
+                             [&](const LegId& id) { return legs.find_outline(id)->has_unpublished_change; });
 }
 
 TrackerStatistics Tracker::get_statistics() const {

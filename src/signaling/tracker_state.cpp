@@ -121,7 +121,7 @@ Leg* TrackerState::open_leg(const LegId& id) {
 }
 
 Leg& TrackerState::create_leg(const LegId& id) {
-  Leg& leg = legs.insert_leg({.id = id, .last_signaling_time = now});
+  Leg& leg = legs.insert_leg(std::make_unique<Leg>(Leg{.id = id, .last_signaling_time = now}));
   leg.call_start = now;
   leg.ancestry = {id};
   schedule_publication(leg);
@@ -202,16 +202,17 @@ void TrackerState::add_loss(const TimeRange& range) {
 
 void TrackerState::save_tables(ArchiveWriter& archive) const {
   serialize_scalars(*this, archive);
-  archive(uint64_t{legs.size()});
-  const std::vector<Leg*> sorted = legs.list_legs();
+  LegSnapshot snapshot = legs.take_snapshot();
+  std::vector<std::pair<LegId, const PackedLeg*>> sorted;
+  for (const auto& leg : snapshot) sorted.emplace_back(leg->get_outline().id, leg.get());
+  std::ranges::sort(sorted);
+  archive(uint64_t{sorted.size()});
   for (size_t index = 0; index < sorted.size(); ++index) {
-    if (index + 8 < sorted.size()) {
-      prefetch_leg<0>(*sorted[index + 8]);
-      prefetch_leg<1>(*sorted[index + 6]);
-      prefetch_leg<2>(*sorted[index + 4]);
-      prefetch_leg<3>(*sorted[index + 2]);
-    }
-    archive(*sorted[index]);
+    const auto get_leg = [&](size_t distance) { return sorted[std::min(index + distance, sorted.size() - 1)].second; };
+    prefetch_memory(get_leg(8), sizeof(PackedLeg));
+    prefetch_memory(get_leg(4)->get_bytes().data(), get_leg(4)->get_bytes().size());
+    archive(get_leg(0)->measured_size);
+    archive.write_sized_bytes(get_leg(0)->get_bytes());
   }
 }
 
@@ -220,11 +221,15 @@ void TrackerState::restore_tables(ArchiveReader& archive) {
   for (size_t index = 0; index < node_names.size(); ++index) node_ids[node_names[index]] = index;
   uint64_t leg_count = 0;
   for (archive(leg_count); leg_count > 0 && !archive.has_failed(); --leg_count) {
-    Leg restored;
-    archive(restored);
+    uint64_t measured_size = 0;
+    archive(measured_size);
+    std::unique_ptr<Leg> restored = PackedLeg::unpack_leg(archive.read_sized_bytes());
+    if (!restored) return archive.set_failed();
+    restored->measured_size = measured_size;
     Leg& leg = legs.insert_leg(std::move(restored));
     admission.set_leg_counted(leg, std::exchange(leg.is_counted, false));
     index_restored_bindings(*this, leg);
+    legs.repack_idle_leg(leg, now);
   }
 }
 

@@ -82,7 +82,9 @@ void TurnMonitor::add_traffic(const Key& key, Timestamp time) {
 
 void TurnMonitor::report_traffic(Timestamp time) {
   if (traffic_.empty() || time < next_report_time_) return;
-  for (Leg* leg : state_.legs.list_legs()) match_bindings(*leg);
+  EndpointFilter filter;
+  for (const auto& [key, traffic] : traffic_) filter.add_address(key.relayed.address);
+  state_.legs.visit_legs(filter, [this](Leg& leg) { match_bindings(leg); });
   send_unexplained_traffic();
   next_report_time_ = state_.now + kReportInterval;
   // The SDP can follow in a late HEP copy.

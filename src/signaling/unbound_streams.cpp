@@ -46,23 +46,27 @@ bool follows_media_end(const Leg& leg, Timestamp stream_start) {
 // Omits the streams on ports whose bindings this node has sent. They are unbound only until those arrive.
 std::vector<const UnboundStream*> list_unexplained_streams(TrackerState& state,
                                                            std::span<const UnboundStream> streams) {
-  absl::flat_hash_map<Endpoint, std::vector<const DerivedBinding*>> bindings_by_port;
-  for (const UnboundStream& stream : streams) bindings_by_port.try_emplace(stream.local);
+  absl::flat_hash_map<Endpoint, std::vector<DerivedBinding>> bindings_by_port;
+  EndpointFilter filter;
+  for (const UnboundStream& stream : streams) {
+    bindings_by_port.try_emplace(stream.local);
+    filter.add_port(stream.local.port);
+  }
   const auto add_bindings = [&](const auto& bindings) {
     for (const DerivedBinding& derived : bindings) {
       const auto entry = bindings_by_port.find(derived.binding.local);
-      if (entry != bindings_by_port.end()) entry->second.push_back(&derived);
+      if (entry != bindings_by_port.end()) entry->second.push_back(derived);
     }
   };
-  for (const Leg* leg : state.legs.list_legs()) {
-    add_bindings(leg->derived_bindings);
-    add_bindings(leg->ended_bindings);
-  }
+  state.legs.visit_legs(filter, [&](const Leg& leg) {
+    add_bindings(leg.derived_bindings);
+    add_bindings(leg.ended_bindings);
+  });
   std::vector<const UnboundStream*> unexplained_streams;
   for (const UnboundStream& stream : streams) {
-    const auto explains_stream = [&](const DerivedBinding* derived) {
-      return derived->binding.range.end > stream.start &&
-             std::ranges::count(derived->deliveries, state.get_node_id(stream.node), &Delivery::node) != 0;
+    const auto explains_stream = [&](const DerivedBinding& derived) {
+      return derived.binding.range.end > stream.start &&
+             std::ranges::count(derived.deliveries, state.get_node_id(stream.node), &Delivery::node) != 0;
     };
     if (std::ranges::none_of(bindings_by_port.at(stream.local), explains_stream))
       unexplained_streams.push_back(&stream);
@@ -122,16 +126,20 @@ std::vector<DiscoveredAddress> match_unbound_streams(TrackerState& state,
       }
     }
   };
-  for (Leg* leg : state.legs.list_legs()) {
-    for (const DerivedBinding& derived : leg->derived_bindings) match_binding(*leg, derived);
-    for (const DerivedBinding& derived : leg->ended_bindings) {
-      match_binding(*leg, derived);
+  EndpointFilter filter;
+  for (const auto& [key, matches] : streams_by_port_and_host) filter.add_port(key.first);
+  for (const auto& [source, matches] : second_streams_by_source) filter.add_port(source.port);
+  for (const auto& [host, matches] : local_streams_by_host) filter.add_address(host);
+  state.legs.visit_legs(filter, [&](Leg& leg) {
+    for (const DerivedBinding& derived : leg.derived_bindings) match_binding(leg, derived);
+    for (const DerivedBinding& derived : leg.ended_bindings) {
+      match_binding(leg, derived);
       const auto entry = second_streams_by_source.find(derived.binding.peer);
       if (entry == second_streams_by_source.end()) continue;
       for (const UnboundStream* stream : entry->second)
-        report_forwarded_sender(state, *leg, derived, *stream);
+        report_forwarded_sender(state, leg, derived, *stream);
     }
-  }
+  });
   return discovered;
 }
 

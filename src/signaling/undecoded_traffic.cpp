@@ -38,36 +38,45 @@ void UndecodedTraffic::publish_events(Timestamp time) {
   if (ranges_.empty() || time < next_publication_time_) return;
   next_publication_time_ = state_.now + kPublicationInterval;
   std::vector<uint64_t> reported_legs;
-  for (const Leg* leg : state_.legs.list_legs()) {
-    const uint64_t key = state_.make_key(leg->id, leg->call_start);
-    if (std::ranges::binary_search(reported_legs_, key) || publish_event(*leg)) reported_legs.push_back(key);
-  }
+  const auto make_key = [&](const auto& leg) { return state_.make_key(leg.id, leg.call_start); };
+  // Keeps a reported leg in the list.
+  const auto needs_event = [&](const LegOutline& leg) {
+    if (!std::ranges::binary_search(reported_legs_, make_key(leg)))
+      return leg.is_admitted && !find_overlap(leg, kAnyHost).is_empty();
+    reported_legs.push_back(make_key(leg));
+    return false;
+  };
+  state_.legs.visit_legs([&](const PackedLeg& leg) { return needs_event(leg.get_outline()); },
+                         [&](const Leg& leg) {
+                           if (needs_event(LegOutline(leg)) && publish_event(leg))
+                             reported_legs.push_back(make_key(leg));
+                         });
   std::ranges::sort(reported_legs);
   reported_legs_ = std::move(reported_legs);
   std::erase_if(ranges_, [&](const auto& entry) { return entry.second.end + 2 * kLegMargin < state_.now; });
 }
 
+TimeRange UndecodedTraffic::find_overlap(const LegOutline& leg, HostId host) const {
+  const TimeRange window = {(leg.start != 0 ? leg.start : leg.call_start) - kLegMargin,
+                            leg.end != 0 ? leg.end + kLegMargin : kMaxTimestamp};
+  const auto entry = ranges_.find(host);
+  return entry == ranges_.end() ? TimeRange{} : intersect_ranges(entry->second, window);
+}
+
 bool UndecodedTraffic::publish_event(const Leg& leg) {
-  const Timestamp start = leg.start != 0 ? leg.start : leg.call_start;
-  const TimeRange window = {start - kLegMargin,
-                            leg.get_end() != 0 ? leg.get_end() + kLegMargin : kMaxTimestamp};
-  const auto find_overlap = [&](HostId host) {
-    const auto entry = ranges_.find(host);
-    return entry == ranges_.end() ? TimeRange{} : intersect_ranges(entry->second, window);
-  };
-  if (leg.admission != Admission::kAdmitted || find_overlap(kAnyHost).is_empty()) return false;
+  const LegOutline outline(leg);
   pb::EventRecord event;
   event.set_kind(get_gap_reason_name(GapReason::kUndecodedTraffic));
-  *event.mutable_range() = to_proto(find_overlap(kAnyHost));
-  if (!find_overlap(kThisNode).is_empty()) event.set_source(encode_endpoint({}));
+  *event.mutable_range() = to_proto(find_overlap(outline, kAnyHost));
+  if (!find_overlap(outline, kThisNode).is_empty()) event.set_source(encode_endpoint({}));
   for (const Attempt& attempt : leg.get_attempts()) {
-    if (!find_overlap(attempt.source_host).is_empty()) event.set_source(encode_endpoint(attempt.source));
-    if (!find_overlap(attempt.destination_host).is_empty())
+    if (!find_overlap(outline, attempt.source_host).is_empty()) event.set_source(encode_endpoint(attempt.source));
+    if (!find_overlap(outline, attempt.destination_host).is_empty())
       event.set_source(encode_endpoint(attempt.destination));
   }
   const TimeRange activity = ranges_.at(kAnyHost);
   if (event.source().empty() && activity.end - activity.start < kMinTunnelDuration) return false;
-  *state_.add_record(leg.id, start).mutable_event() = std::move(event);
+  *state_.add_record(leg.id, leg.start != 0 ? leg.start : leg.call_start).mutable_event() = std::move(event);
   return true;
 }
 

@@ -24,7 +24,8 @@ class UndecodedTraffic {
 
  private:
   bool extend_range(HostId host, Timestamp time);
-  // Returns false if no traffic overlaps the leg.
+  TimeRange find_overlap(const LegOutline& leg, HostId host) const;
+  // Returns false if the traffic is too short, and of no host of the leg.
   bool publish_event(const Leg& leg);
 
   TrackerState& state_;
