@@ -40,8 +40,7 @@ struct MediaFormat {
   void serialize(auto& archive) { archive(media_type, rtp_maps); }
 };
 
-// The fields of a Binding that are equal on all nodes, with the addresses of the SDP. A proxy holds eight for
-// each call, so it has neither pointers nor padding.
+// The fields of a Binding that are equal on all nodes, with the addresses of the SDP.
 struct SdpBinding {
   uint64_t id = 0;
   Endpoint local;
@@ -54,13 +53,17 @@ struct SdpBinding {
   HepOrigin hep;
   uint16_t format_index = 0;  // In Leg::media_formats.
   bool is_ended_by_message = false;
-  std::array<uint8_t, 7> padding = {};
   bool is_relay_port = false;
   bool is_originated = false;
   bool is_start_missed = false;
   DialogRole peer_role = DialogRole::kCaller;
   bool is_encrypted = false;
   bool is_tcp = false;
+
+  void serialize(auto& archive) {
+    archive(id, local, local_rtcp, peer, peer_rtcp, signaling_address, range, answer_time, hep, format_index,
+            is_ended_by_message, is_relay_port, is_originated, is_start_missed, peer_role, is_encrypted, is_tcp);
+  }
 };
 
 // A binding that this node derived, whether or not a node owns its address.

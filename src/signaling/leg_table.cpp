@@ -1,8 +1,8 @@
 #include "signaling/leg_table.h"
 
 #include "base/status.h"
+#include "fragment/compact_archive.h"
 #include "signaling/leg_prefetch.h"
-#include "signaling/leg_size.h"
 
 namespace callcap::signaling {
 namespace {
@@ -10,6 +10,12 @@ namespace {
 constexpr Duration kTimerInterval = 100 * kMillisecond;
 // Most calls are answered or rejected within this time of their last message.
 constexpr Duration kSetupActivityTimeout = 10 * kSecond;
+
+// Of the table, its timer queue and its alias index.
+constexpr size_t kIndexSizePerLeg = 256;
+
+// The result depends only on what a checkpoint holds.
+size_t measure_leg(const Leg& leg) { return measure_object(leg) + kIndexSizePerLeg; }
 
 // The media of a leg with a local port uses the leg in every slice.
 bool is_idle(const Leg& leg, Timestamp now) {

@@ -1,19 +1,12 @@
 #include "signaling/packed_leg.h"
 
-#include "fragment/archive.h"
-#include "fragment/zero_suppression.h"
+#include "fragment/compact_archive.h"
 
 namespace callcap::signaling {
 namespace {
 
 void add_unique(auto& values, const auto& value) {
   if (std::ranges::find(values, value) == values.end()) values.push_back(value);
-}
-
-// For the archive of one leg.
-Bytes& get_scratch_buffer() {
-  thread_local Bytes buffer;
-  return buffer;
 }
 
 }  // namespace
@@ -72,19 +65,12 @@ PackedLeg::PackedLeg(const Leg& leg) : outline_(leg), media_nodes_(list_media_no
                   binding.peer_rtcp.address);
   }
 
-  Bytes& archived = get_scratch_buffer();
-  archived.clear();
-  ArchiveWriter{archived}(leg);
-  bytes_ = suppress_zeros(archived);
+  bytes_ = write_compact_archive(leg, leg.last_signaling_time);
 }
 
 std::unique_ptr<Leg> PackedLeg::unpack_leg(ByteView bytes) {
-  const std::optional<ByteView> archived = restore_zeros(bytes, get_scratch_buffer());
-  if (!archived) return nullptr;
   auto leg = std::make_unique<Leg>();
-  ArchiveReader archive(*archived);
-  archive(*leg);
-  return archive.has_failed() ? nullptr : std::move(leg);
+  return read_compact_archive(bytes, *leg) ? std::move(leg) : nullptr;
 }
 
 size_t PackedLeg::get_memory_size() const {
