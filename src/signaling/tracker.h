@@ -25,7 +25,7 @@ struct TrackerOptions {
   uint64_t hash_key = 0;
   LinkOptions linking;
   Timestamp state_start = 0;  // The tracker knows nothing about earlier packets.
-  size_t max_leg_count = 500'000;
+  size_t max_leg_count = 2'000'000;
   size_t leg_memory_limit = SIZE_MAX;  // In bytes.
   SipInputOptions input;
 };

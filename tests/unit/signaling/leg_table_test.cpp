@@ -96,5 +96,29 @@ TEST_F(LegMemoryTest, ProxyWithRecordRouteKeepsItsDialogsInAFullTable) {
   EXPECT_EQ(tracker->get_statistics().leg_count, tracker->get_statistics().admitted_call_count + 1);
 }
 
+TEST_F(LegMemoryTest, IdleLegsTakeLessThanHalfTheMemoryAndStillGetTheirMessages) {
+  constexpr int kCallCount = 100;
+  for (int index = 0; index < kCallCount; ++index)
+    ASSERT_TRUE(set_up_call(std::to_string(index), "Record-Route: <sip:198.18.1.1;lr>\r\n"));
+  const size_t active_size = tracker->get_statistics().fullest_table.size;
+  advance_time(kSecond);
+  const size_t idle_size = tracker->get_statistics().fullest_table.size;
+  EXPECT_LT(idle_size, active_size / 2);
+
+  const Bytes state = tracker->save_state();
+  tracker = make_tracker();
+  ASSERT_TRUE(tracker->restore_state(state).ok());
+  EXPECT_EQ(tracker->get_statistics().fullest_table.size, idle_size);
+  EXPECT_EQ(tracker->save_state(), state);
+  for (int index = 0; index < kCallCount; ++index) {
+    const TestDialog dialog{.flow = kCallerHop, .call_id = std::to_string(index), .sequence_number = 2};
+    EXPECT_EQ(tracker->find_dialog_end(dialog.get_leg(), now), kMaxTimestamp);
+    EXPECT_TRUE(send_message(kCallerHop, dialog.format_message("BYE", 0)));
+    EXPECT_TRUE(send_message(kCallerHop.get_reverse(), dialog.format_message("BYE", 200)));
+  }
+  EXPECT_EQ(tracker->get_statistics().leg_count, kCallCount);
+  EXPECT_EQ(tracker->get_statistics().active_call_count, 0u);
+}
+
 }  // namespace
 }  // namespace callcap::test_packets
