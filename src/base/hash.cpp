@@ -1,6 +1,8 @@
 #include "base/hash.h"
 
 #include <isa-l/crc.h>
+// A call into the shared library costs as much as the hash of a short key.
+#define XXH_INLINE_ALL
 #include <xxhash.h>
 
 #include <algorithm>

@@ -17,9 +17,9 @@ uint16_t take_port(std::string_view& value) { return parse_number<uint16_t>(take
 
 // Some senders end lines with a carriage return alone.
 std::string_view take_sdp_line(std::string_view& text) {
-  const auto end = std::ranges::find_if(text, [](char byte) { return byte == '\r' || byte == '\n'; });
-  const std::string_view line(text.begin(), end);
+  const std::string_view line = text.substr(0, find_character(text, '\r', '\n'));
   text.remove_prefix(std::min(line.size() + 1, text.size()));
+  if (text.starts_with('\n')) text.remove_prefix(1);
   return trim_space(line);
 }
 
@@ -164,6 +164,7 @@ bool SdpMedia::add_candidate(const IceCandidate& candidate) {
 }
 
 SessionDescription parse_sdp(std::string_view text, bool keeps_rtp_maps) {
+  if (text.empty()) return {};
   SessionDescription description;
   SdpMedia session_defaults;
   uint32_t connection_mask = 0;  // Has a bit for the "c=" line of the session, and then of each section.

@@ -29,7 +29,7 @@ size_t find_delimiter(std::string_view value, char target) {
   const size_t first = find_character(value, target);
   if (first == value.size()) return kNotFound;
   const std::string_view prefix = value.substr(0, first);
-  const size_t start = std::min(find_character(prefix, '<'), find_character(prefix, '"'));
+  const size_t start = find_character(prefix, '<', '"');
   for (size_t index = start; index < value.size(); ++index) {
     if (value[index] == target) return index;
     size_t end = index;
@@ -157,23 +157,22 @@ std::optional<uint16_t> parse_start_line(std::string_view line) {
 
 }  // namespace
 
-bool SipHeader::has_name(std::string_view lower_case_name, char compact_name) const {
-  if (name.size() == 1 && compact_name != 0) return to_lower(name[0]) == compact_name;
-  return name.size() == lower_case_name.size() && std::ranges::equal(name, lower_case_name, {}, to_lower);
-}
-
 std::optional<SipHeader> take_sip_header(std::string_view& input) {
+  // Both searches cover the rest of the message, because a block is faster than a few single bytes.
   size_t end = find_character(input, '\n');
   if (end == input.size() || end == 0 || (end == 1 && input[0] == '\r')) return std::nullopt;
+  size_t colon = find_character(input, ':', '\n');
   while (end + 1 < input.size() && (input[end + 1] == ' ' || input[end + 1] == '\t')) {
     const size_t next_end = input.find('\n', end + 1);
     if (next_end == kNotFound) break;
+    if (colon == end) colon += find_character(input.substr(end, next_end - end), ':');
     end = next_end;
   }
-  std::string_view line = input.substr(0, end);
+  const size_t value_start = std::min(colon + 1, end);
+  const SipHeader header{trim_space({input.data(), colon}),
+                         trim_space({input.data() + value_start, end - value_start})};
   input.remove_prefix(end + 1);
-  const std::string_view name = trim_space(take_until(line, ':'));
-  return SipHeader{name, trim_space(line)};
+  return header;
 }
 
 bool starts_with_sip_message(std::string_view input) {

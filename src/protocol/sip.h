@@ -4,6 +4,8 @@
 #include <optional>
 #include <string_view>
 
+#include "protocol/text.h"
+
 // A SIP scanner that accepts what strict stacks reject. Results point into the input.
 namespace callcap {
 
@@ -17,7 +19,10 @@ struct SipHeader {
   std::string_view value;  // A folded value includes its line breaks.
 
   // `lower_case_name` is the long form, and `compact_name` the one-letter form, if any.
-  bool has_name(std::string_view lower_case_name, char compact_name = 0) const;
+  [[gnu::always_inline]] bool has_name(std::string_view lower_case_name, char compact_name = 0) const {
+    if (name.size() == 1 && compact_name != 0) return text::to_lower(name[0]) == compact_name;
+    return name.size() == lower_case_name.size() && std::ranges::equal(name, lower_case_name, {}, text::to_lower);
+  }
   bool is_asserted_identity() const {
     return has_name("p-asserted-identity") || has_name("p-preferred-identity") || has_name("remote-party-id");
   }

@@ -44,22 +44,22 @@ inline bool starts_with_ignoring_case(std::string_view input, std::string_view p
   return equals_ignoring_case(input.substr(0, prefix.size()), prefix);
 }
 
-// Returns the index of the first `character`, or the size of `input`. On short text it is faster than a call
-// of memchr.
-[[gnu::always_inline]] inline size_t find_character(std::string_view input, char character) {
+// Returns the index of the first of `characters`, or the size of `input`. On short text it is faster than a
+// call of memchr.
+[[gnu::always_inline]] inline size_t find_character(std::string_view input, std::same_as<char> auto... characters) {
   constexpr size_t kBlockSize = 16;
   using Block = char __attribute__((ext_vector_type(kBlockSize)));
   using Matches = bool __attribute__((ext_vector_type(kBlockSize)));
   if (input.size() < kBlockSize) {
     size_t index = 0;
-    while (index < input.size() && input[index] != character) ++index;
+    while (index < input.size() && ((input[index] != characters) && ...)) ++index;
     return index;
   }
   const size_t last_offset = input.size() - kBlockSize;
   for (size_t offset = 0;; offset = std::min(offset + kBlockSize, last_offset)) {
     Block block;
     std::memcpy(&block, input.data() + offset, kBlockSize);
-    const auto mask = __builtin_bit_cast(uint16_t, __builtin_convertvector(block == character, Matches));
+    const auto mask = __builtin_bit_cast(uint16_t, __builtin_convertvector(((block == characters) | ...), Matches));
     if (mask != 0) return offset + std::countr_zero(mask);
     if (offset == last_offset) return input.size();
   }

@@ -7,9 +7,7 @@ namespace callcap {
 void PacketHistory::add_packet(const LegId& leg, const CapturedPacket& captured, Timestamp now) {
   DecodedPacket packet;
   if (decode_first_fragment(captured.link_type, captured.frame, packet) != DecodeResult::kDecoded) return;
-  Entry& entry = unindexed_.emplace_back(Entry{.time = now, .leg = leg});
-  std::ranges::transform(kPrefixSizes, entry.keys.begin(),
-                         [&](size_t size) { return make_key(packet, size); });
+  unindexed_.push_back({make_keys(packet), now, leg});
   while (unindexed_.size() > kCapacity || unindexed_.front().time + kLifetime <= now) unindexed_.pop_front();
   index_.expire_values(now);
 }
@@ -25,12 +23,11 @@ PacketHistory::Match PacketHistory::match_quote(const DecodedPacket& quoted, Tim
   }
   unindexed_.clear();
   index_.expire_values(now);
-  size_t prefix_size = 0;
-  for (const size_t size : kPrefixSizes) {
-    if (size <= quoted.payload.size() || (quoted.missing_size == 0 && !quoted.payload.empty()))
-      prefix_size = size;
-  }
-  Candidates* candidates = index_.find_value(make_key(quoted, prefix_size));
+  const auto is_quoted = [&](size_t size) {
+    return size <= quoted.payload.size() || (quoted.missing_size == 0 && !quoted.payload.empty());
+  };
+  Candidates* candidates =
+      index_.find_value(make_keys(quoted)[std::ranges::count_if(kPrefixSizes, is_quoted) - 1]);
   if (!candidates) return {};
   std::erase_if(candidates->entries, is_expired);
   Match match;
@@ -45,12 +42,26 @@ PacketHistory::Match PacketHistory::match_quote(const DecodedPacket& quoted, Tim
   return match;
 }
 
-// With a `prefix_size` of 0, covers only what every ICMP error quotes.
-uint64_t PacketHistory::make_key(const DecodedPacket& packet, size_t prefix_size) const {
-  return hash_values(
-      hash_key_, std::array{packet.source, packet.destination},
-      std::array<size_t, 3>{packet.ip_id, packet.payload.size() + packet.missing_size, prefix_size},
-      as_text(packet.payload).substr(0, prefix_size));
+// The first key covers only what every ICMP error quotes, and each later one continues the previous hash.
+PacketHistory::Keys PacketHistory::make_keys(const DecodedPacket& packet) const {
+  // A seeded XXH3 of a longer input first derives a secret, which takes as long as the input.
+  constexpr size_t kMaxPieceSize = 240;
+  struct {
+    Endpoint source;
+    Endpoint destination;
+    uint32_t ip_id;
+    uint32_t size;
+  } const header{packet.source, packet.destination, packet.ip_id,
+                 static_cast<uint32_t>(packet.payload.size() + packet.missing_size)};
+  Keys keys{hash_values(hash_key_, header)};
+  std::string_view payload = as_text(packet.payload);
+  for (size_t index = 1; index < keys.size(); ++index) {
+    const std::string_view part = payload.substr(0, kPrefixSizes[index] - kPrefixSizes[index - 1]);
+    payload.remove_prefix(part.size());
+    const size_t piece_size = std::min(part.size(), kMaxPieceSize);
+    keys[index] = hash_values(keys[index - 1], part.substr(0, piece_size), part.substr(piece_size));
+  }
+  return keys;
 }
 
 }  // namespace callcap

@@ -28,14 +28,16 @@ class PacketHistory {
   void serialize(auto& archive) { archive(unindexed_, index_); }
 
  private:
-  static constexpr size_t kCapacity = 500'000;
+  static constexpr size_t kCapacity = 1'000'000;
 
   // A quote is compared by the longest of these payload prefixes that it holds. The extensions of RFC 4884
   // can follow 128 bytes of the IP packet.
   static constexpr std::array<size_t, 3> kPrefixSizes = {0, 64, 448};
 
+  using Keys = std::array<uint64_t, kPrefixSizes.size()>;
+
   struct Entry {
-    std::array<uint64_t, kPrefixSizes.size()> keys{};
+    Keys keys{};
     Timestamp time = 0;
     LegId leg;
   };
@@ -46,7 +48,7 @@ class PacketHistory {
     void serialize(auto& archive) { archive(entries, ambiguity_end); }
   };
 
-  uint64_t make_key(const DecodedPacket& packet, size_t prefix_size) const;
+  Keys make_keys(const DecodedPacket& packet) const;
 
   uint64_t hash_key_;
   std::deque<Entry> unindexed_;  // Such errors are rare, so only a lookup updates the index.
