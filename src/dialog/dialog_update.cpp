@@ -9,13 +9,7 @@ using enum SipMethod;
 // A B2BUA that forwards the BYE of one side of a dialog does so within this time.
 constexpr Duration kSideTimeout = 2 * kSecond;
 
-bool has_record_route(const SipMessage& message) {
-  std::string_view headers = message.headers;
-  while (const std::optional<SipHeader> header = take_sip_header(headers)) {
-    if (header->has_name("record-route")) return true;
-  }
-  return false;
-}
+bool has_record_route(const SipMessage& message) { return !message.route_headers.empty(); }
 
 // 408 and 481 end the dialog as a 2xx does (RFC 3261, section 15.1.1).
 bool is_bye_rejection(uint16_t status) { return status >= 300 && status != 408 && status != 481; }

@@ -56,6 +56,7 @@ void set_once(std::string_view& field, std::string_view value) {
 
 void store_header(SipHeader header, SipMessage& message) {
   if (header.has_name("via", 'v')) {
+    if (!header.value.empty()) message.last_via_header = header.value;
     if (message.top_via.empty()) message.top_via = take_until(header.value, ',');
     if (message.second_via.empty()) message.second_via = trim_space(take_until(header.value, ','));
   } else if (header.has_name("call-id", 'i')) {
@@ -85,7 +86,11 @@ void store_header(SipHeader header, SipMessage& message) {
 
 // Removes the headers and the empty line from `input`. Returns false if that line is missing.
 bool take_headers(std::string_view& input, SipMessage& message) {
-  while (const std::optional<SipHeader> header = take_sip_header(input)) store_header(*header, message);
+  for (std::string_view headers = input; const std::optional<SipHeader> header = take_sip_header(input);
+       headers = input) {
+    if (header->has_name("record-route")) set_once(message.route_headers, headers);
+    store_header(*header, message);
+  }
   const bool is_complete = input.find('\n') != kNotFound;
   take_line(input);
   return is_complete;
@@ -194,6 +199,7 @@ std::optional<SipMessage> parse_sip_message(std::string_view input) {
   if (take_headers(remaining, message)) message.header_size = input.size() - remaining.size();
   message.body = remaining.substr(0, message.content_length.value_or(remaining.size()));
   message.method = parse_method(message.method_name);
+  message.branch = find_sip_parameter(message.top_via, "branch");
   message.from_tag = find_sip_parameter(message.from, "tag");
   message.to_tag = find_sip_parameter(message.to, "tag");
   return message;

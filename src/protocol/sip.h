@@ -49,6 +49,9 @@ struct SipMessage {
   std::string_view to_tag;
   std::string_view top_via;
   std::string_view second_via;
+  std::string_view last_via_header;  // It can have several values.
+  std::string_view branch;           // Of `top_via`.
+  std::string_view route_headers;    // The part of `headers` from the first Record-Route on.
   std::string_view contact;
   std::string_view content_type;
   std::string_view content_disposition;

@@ -44,7 +44,7 @@ void update_end(TrackerState& state, Leg& leg) {
 }
 
 void update_dialogs(TrackerState& state, Leg& leg, const SipEvent& event) {
-  leg.has_srtp_keys |= !find_sdes_keys(event.message.body).empty();
+  leg.has_srtp_keys = leg.has_srtp_keys || !find_sdes_keys(event.message.body).empty();
   const dialog::DialogChange change = leg.apply_event(make_dialog_event(state, leg, event));
   leg.is_transit |= change.forwards_invite;
   if (change.implies_missing_message)

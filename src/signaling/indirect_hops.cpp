@@ -12,16 +12,14 @@ std::optional<IpAddress> parse_via_address(std::string_view via) {
 
 // Returns the first Record-Route value of `message`, or an empty string.
 std::string_view find_top_record_route(const SipMessage& message) {
-  std::string_view headers = message.headers;
-  while (std::optional<SipHeader> header = take_sip_header(headers)) {
-    if (header->has_name("record-route")) return take_sip_value(header->value);
-  }
-  return {};
+  std::string_view headers = message.route_headers;
+  std::optional<SipHeader> header = take_sip_header(headers);
+  return header ? take_sip_value(header->value) : "";
 }
 
 uint64_t hash_route_set(const TrackerState& state, const SipMessage& message) {
   uint64_t hash = 0;
-  std::string_view headers = message.headers;
+  std::string_view headers = message.route_headers;
   while (std::optional<SipHeader> header = take_sip_header(headers)) {
     while (header->has_name("record-route") && !header->value.empty())
       hash = state.make_key(hash, take_sip_value(header->value));

@@ -12,7 +12,7 @@ namespace {
 
 // Returns the transaction of the INVITE that a proxy forwarded as `invite`.
 uint64_t get_upstream_transaction(const TrackerState& state, SipMessage invite) {
-  invite.top_via = invite.second_via;
+  invite.branch = find_sip_parameter(invite.second_via, "branch");
   return get_transaction(state, invite);
 }
 

@@ -81,11 +81,13 @@ class Playback:
 
 
 @contextlib.contextmanager
-def play_traffic(cluster: Cluster, scenario: JsonObject) -> Iterator[Playback]:
+def play_traffic(
+    cluster: Cluster, scenario: JsonObject, extra_startup_seconds: float = 0, thread_count: int | None = None
+) -> Iterator[Playback]:
     """Starts `scenario` in the background, and stops it on exit."""
     startup_seconds = STARTUP_SECONDS + CARRIER_AUDIO_SECONDS * (scenario.get("base_mix", "first") != "first")
-    scenario = {**scenario, "start_unix_seconds": round(time.time() + startup_seconds, 3)}
-    thread_count = min(CORE_COUNT, 1 + scenario.get("concurrent_calls", 0) // CALLS_PER_THREAD)
-    options = ("--cluster", cluster.description_file, "--threads", thread_count)
+    scenario = {**scenario, "start_unix_seconds": round(time.time() + startup_seconds + extra_startup_seconds, 3)}
+    thread_count = thread_count or 1 + scenario.get("concurrent_calls", 0) // CALLS_PER_THREAD
+    options = ("--cluster", cluster.description_file, "--threads", min(CORE_COUNT, thread_count))
     with start_command(CALLCAP_TRAFFIC, "play", json.dumps(scenario), *options) as generator:
         yield Playback(cluster, scenario, generator)
