@@ -148,6 +148,9 @@ size_t EngineCore::add_block(std::span<const Observation> observations, bool enf
       recorder_.predict_slots({&observation, 1}, &slots[count]);
     Stream* stream = recorder_.find_predicted_stream(observation, slots[count]);
     if (!stream) {
+      // Signaling comes in runs, and all its bytes are read.
+      if (count + 1 < observations.size())
+        prefetch_memory(observations[count + 1].frame.data(), observations[count + 1].frame.size());
       decode_observation(observation, enforces_limits);
     } else if (checks_memory && !admit_media(stream->key)) {
       add_outcome(PacketOutcome::kDiscarded);
@@ -222,7 +225,13 @@ bool EngineCore::add_signaling(const Observation& observation, const DecodedPack
   timed.time = state_.now;
   const uint16_t link_type = state_.options.interfaces[observation.interface_index].link_type;
   if (!tracker_->add_packet(timed, packet, link_type, log_.get_next_tie_rank(state_.now))) return false;
-  log_packet(observation);
+  const ByteView logged_frame = log_packet(observation);
+  // The only output of most packets is the packet itself, which then needs no second buffer.
+  if (auto& packets = tracker_->get_output().packets; packets.size() == 1 &&
+      packets[0].packet.time == state_.now && as_text(packets[0].packet.frame) == as_text(logged_frame)) {
+    cutter_.add_signaling_packet(std::move(packets[0]), state_.now, logged_frame);
+    packets.clear();
+  }
   drain_tracker();
   return true;
 }
@@ -246,12 +255,12 @@ void EngineCore::add_skipped_message(const SkippedMessage& message) {
   drain_tracker();
 }
 
-void EngineCore::log_packet(const Observation& observation) {
+ByteView EngineCore::log_packet(const Observation& observation) {
   const log_format::TrackDefinition definition = {observation.interface_index, observation.direction, 0,
                                                   observation.truncated_size};
   const auto [track, is_new] = signaling_tracks_.try_emplace(definition);
   if (is_new) track->second = log_.add_track(definition, {}, {});
-  log_.append_verbatim(track->second, state_.now, observation.frame);
+  return log_.append_verbatim(track->second, state_.now, observation.frame);
 }
 
 bool EngineCore::exceeds_memory(size_t percent, StreamKind kind, bool is_new_stream) const {

@@ -77,7 +77,7 @@ class EngineCore {
   // Returns the frame if it is possible media, and otherwise enters the outcome of the packet.
   std::optional<MediaFrame> route_packet(const Observation& observation, const DecodedPacket& packet);
   // Logs a packet that is in no stream.
-  void log_packet(const Observation& observation);
+  ByteView log_packet(const Observation& observation);
   // Random UDP can resemble a tunnel, but does not repeat its ports and its channel number or key identifier.
   bool confirm_udp_tunnel(const DecodedPacket& packet);
   bool add_signaling(const Observation& observation, const DecodedPacket& packet);

@@ -29,11 +29,12 @@ uint32_t LogEncoder::add_track(const log_format::TrackDefinition& definition, By
   return track;
 }
 
-void LogEncoder::append_verbatim(uint32_t track, Timestamp time, ByteView frame) {
+ByteView LogEncoder::append_verbatim(uint32_t track, Timestamp time, ByteView frame) {
   const uint16_t time_delta = encode_time(time);
   append_entry(log_format::kVerbatimPacket, track, frame, time_delta, static_cast<uint32_t>(frame.size()));
   ++slice_.tracks[track].packet_count;
   slice_.tracks[track].payload_size += frame.size();
+  return {cursor_ - frame.size(), frame.size()};
 }
 
 void LogEncoder::append_control(log_format::ControlType type, ByteView body) {

@@ -44,7 +44,8 @@ class LogEncoder {
   explicit LogEncoder(BufferPool& pool) : pool_(pool) {}
 
   uint32_t add_track(const log_format::TrackDefinition& definition, ByteView header, StreamId stream);
-  void append_verbatim(uint32_t track, Timestamp time, ByteView frame);
+  // Returns the copy of `frame`, which is in a chunk of the current slice.
+  ByteView append_verbatim(uint32_t track, Timestamp time, ByteView frame);
   void append_control(log_format::ControlType type, ByteView body);
   // A packet that is not logged also advances the time at which the next control entry applies.
   void set_input_time(Timestamp time) { input_time_ = time; }

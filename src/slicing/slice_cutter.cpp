@@ -5,7 +5,6 @@
 #include <numeric>
 #include <set>
 
-#include "protocol/media_keys.h"
 #include "slicing/log_scatter.h"
 #include "slicing/track_keys.h"
 
@@ -17,9 +16,6 @@ constexpr size_t kBytesPerTick = 16 << 20;
 constexpr size_t kMaxTicksPerCut = 16;
 
 constexpr uint32_t kFirstIpFragmentKey = 2 * log_format::kMaxTrackCount;
-constexpr uint32_t kSignalingKeysPerCall = 1 << 16;
-constexpr size_t kTypicalSignalingCount = 8;
-constexpr uint32_t kLateSignalingKeyBits = 0x80000001;
 
 // Returns the first slice that is not due at `now`.
 int64_t get_first_open_slice(Timestamp now) { return get_slice(now - kAttributionDelay); }
@@ -36,12 +32,6 @@ size_t count_cut_ticks(const LogSlice& log) {
     size += chunk.size();
   }
   return tick_count;
-}
-
-Track make_track(const FragmentOptions& options, uint32_t key, const CapturedPacket& packet) {
-  return make_track(
-      options.interfaces, key,
-      log_format::TrackDefinition{packet.interface_index, packet.direction, 0, packet.truncated_size});
 }
 
 // Returns the key of each track of `log_tracks` that has a stream.
@@ -65,60 +55,6 @@ DeferredTrack make_deferred_track(StreamId stream, int64_t slice, Track track, S
           .payloads = std::move(payloads)};
 }
 
-// Reassembly delays packets, so they can arrive out of order.
-void insert_packet(const CapturedPacket& packet, Track& track, FragmentBuilder& builder) {
-  const PacketRecord record = {.time_offset = static_cast<uint32_t>(packet.time % kSliceDuration),
-                               .payload_offset = builder.payloads.append_payload(packet.frame),
-                               .payload_size = static_cast<uint32_t>(packet.frame.size()),
-                               .tie_rank = packet.tie_rank};
-  const auto get_order = [](const PacketRecord& item) { return std::pair(item.time_offset, item.tie_rank); };
-  track.packets.insert(std::ranges::upper_bound(track.packets, get_order(record), {}, get_order), record);
-}
-
-// Media tracks have even keys. Signaling tracks have odd keys, starting at `first_key`.
-void insert_signaling_packet(const FragmentOptions& options, const AssignedPacket& assigned,
-                             uint32_t first_key, FragmentBuilder& builder) {
-  const CapturedPacket& packet = assigned.packet;
-  if (!options.store_fragment && !assigned.is_media)
-    std::ranges::copy(find_srtp_keys(as_text(packet.frame)), std::back_inserter(builder.srtp_keys));
-  auto track = std::ranges::find_if(builder.tracks, [&](const Track& item) {
-    return is_message_track(item) && item.is_signaling != assigned.is_media &&
-           item.direction == packet.direction && item.comment == assigned.comment &&
-           item.truncated_size == packet.truncated_size &&
-           item.interface == options.interfaces[packet.interface_index];
-  });
-  if (track == builder.tracks.end()) {
-    const uint32_t key = first_key + 2 * std::ranges::count_if(builder.tracks, is_message_track);
-    track = builder.tracks.insert(track, make_track(options, key, packet));
-    track->is_signaling = !assigned.is_media;
-    track->comment = assigned.comment;
-    track->packets.reserve(kTypicalSignalingCount);
-  }
-  insert_packet(packet, *track, builder);
-}
-
-CallReference get_call(const AssignedPacket& assigned) {
-  const Timestamp time = std::min(assigned.packet.time, assigned.call_time);
-  return {assigned.identity.leg, assigned.identity.root, time, std::min(time, assigned.identity.call_start)};
-}
-
-// Calls `visit(assigned, call, first_key)` for each packet that is not shed. Calls with the same LegId get
-// different track keys, which do not depend on later packets.
-void visit_signaling(const std::deque<AssignedPacket>& packets, const auto& visit) {
-  absl::flat_hash_map<LegId, absl::InlinedVector<CallReference, 1>> calls_by_leg;
-  for (const AssignedPacket& assigned : packets) {
-    if (assigned.identity.is_shed) continue;
-    auto& calls = calls_by_leg[assigned.identity.leg];
-    const CallReference own = get_call(assigned);
-    const auto is_same_call = [&](const CallReference& call) {
-      return own.call_start <= call.time && call.call_start <= own.time;
-    };
-    const size_t index = std::ranges::find_if(calls, is_same_call) - calls.begin();
-    if (index == calls.size()) calls.push_back(own);
-    visit(assigned, calls[index], 1 + index * kSignalingKeysPerCall);
-  }
-}
-
 }  // namespace
 
 // Turns one slice into fragments and deferred tracks. Another thread builds those of a large slice. They are
@@ -131,7 +67,8 @@ class SliceCutter::Cut {
         range_(get_slice_range(slice)),
         log_size_(input.log.byte_count),
         remaining_tick_count_(count_cut_ticks(input.log)),
-        scatter_(std::move(input.log), options_.interfaces) {
+        scatter_(std::move(input.log), options_.interfaces),
+        signaling_(std::exchange(input.signaling, {})) {
     const std::vector<uint32_t> keys = list_track_keys(cutter.owners_, scatter_.get_tracks());
     for (uint32_t track = 0; track < keys.size(); ++track) plan_track(track, keys[track]);
     TrackKeyAllocator allocator;
@@ -139,14 +76,11 @@ class SliceCutter::Cut {
       builder.tracks.front().key += allocator.allocate_key(cutter.owners_.find_stream(key.first)->key);
       defer_track(key.first) = std::move(builder);
     }
-    plan_signaling(input);
     if (options_.store_fragment) {
-      fragments_.defer_copies();
       start_build(std::launch::deferred);
       const std::vector<SharedBytes> referenced_chunks = scatter_.get_chunks();
       built_fragments_.wait();
     } else {
-      fragments_.set_pool(cutter.pool_);
       start_build(remaining_tick_count_ > 1 ? std::launch::async : std::launch::deferred);
     }
   }
@@ -157,6 +91,7 @@ class SliceCutter::Cut {
 
   void emit_results() {
     std::vector<EmittedFragment> fragments = built_fragments_.get();
+    add_outcome(PacketOutcome::kShed, shed_signaling_count_);
     for (EmittedFragment& fragment : fragments) {
       const auto& counts = fragment.record.fragment().track_packet_counts();
       add_outcome(PacketOutcome::kStored, std::reduce(counts.begin(), counts.end()));
@@ -170,12 +105,6 @@ class SliceCutter::Cut {
   }
 
  private:
-  struct SignalingTarget {
-    const AssignedPacket* assigned;
-    FragmentBuilder* builder;
-    uint32_t first_key;
-  };
-
   void add_outcome(PacketOutcome outcome, uint64_t count) {
     cutter_.ledger_.add_outcome(get_slice(range_.start), outcome, count);
   }
@@ -212,46 +141,21 @@ class SliceCutter::Cut {
     scatter_.set_builder(index, key, builder, LogScatter::Role::kFragment);
   }
 
-  void plan_signaling(BufferedSlice& input) {
-    for (size_t index = 0; index < input.signaling.size(); ++index) {
-      AssignedPacket& assigned = input.signaling[index];
-      const auto change = input.identity_changes.find(assigned.identity.leg);
-      if (change == input.identity_changes.end()) continue;
-      const auto& [identity, signaling_count] = change->second;
-      // The next call with the LegId of a shed one can start in the same slice.
-      if (identity.is_shed && index >= signaling_count && assigned.identity.call_start > identity.call_start)
-        continue;
-      assigned.identity.root = identity.root;
-      assigned.identity.is_shed |= identity.is_shed && assigned.identity.call_start >= identity.call_start;
-    }
-    add_outcome(PacketOutcome::kShed,
-                std::ranges::count_if(input.signaling, &LegIdentity::is_shed, &AssignedPacket::identity));
-    signaling_.reserve(input.signaling.size());
-    visit_signaling(input.signaling,
-                    [&](const AssignedPacket& assigned, const CallReference& call, uint32_t first_key) {
-                      FragmentBuilder& builder = fragments_.get_builder(call);
-                      builder.payloads.add_expected_size(assigned.packet.frame.size());
-                      signaling_.push_back({&assigned, &builder, first_key});
-                    });
-  }
-
   void start_build(std::launch policy) {
     built_fragments_ = std::async(policy, [this] { return build_fragments(); });
   }
 
-  // Must not use `cutter_`.
+  // Of `cutter_`, it may use only the pool.
   std::vector<EmittedFragment> build_fragments() {
+    shed_signaling_count_ = signaling_.assign_builders(fragments_);
+    options_.store_fragment ? fragments_.defer_copies() : fragments_.set_pool(cutter_.pool_);
     scatter_.add_tracks();
-    for (size_t index = 0; index < signaling_.size(); ++index) {
-      const Bytes& upcoming = signaling_[std::min(index + 4, signaling_.size() - 1)].assigned->packet.frame;
-      prefetch_memory(upcoming.data(), upcoming.size());
-      const auto& [assigned, builder, first_key] = signaling_[index];
-      insert_signaling_packet(options_, *assigned, first_key, *builder);
-    }
+    signaling_.insert_packets(options_);
     fragments_.lay_out_fragments(options_, get_slice(range_.start));
     scatter_.scatter_log();
     std::vector<EmittedFragment> fragments;
     fragments_.emit_fragments(options_, get_slice(range_.start), fragments);
+    signaling_ = {};
     return fragments;
   }
 
@@ -261,7 +165,8 @@ class SliceCutter::Cut {
   const size_t log_size_;
   size_t remaining_tick_count_;
   LogScatter scatter_;
-  std::vector<SignalingTarget> signaling_;
+  SignalingBuffer signaling_;
+  size_t shed_signaling_count_ = 0;
   FragmentSet fragments_;
   std::deque<std::pair<StreamId, FragmentBuilder>> deferred_builders_;
   std::future<std::vector<EmittedFragment>>
@@ -284,26 +189,19 @@ void SliceCutter::add_slice(LogSlice log) {
   slice.log = std::move(log);
 }
 
-void SliceCutter::add_signaling_packet(AssignedPacket assigned, Timestamp now) {
-  const CapturedPacket& packet = assigned.packet;
-  const int64_t slice = get_slice(packet.time);
+void SliceCutter::add_signaling_packet(AssignedPacket assigned, Timestamp now, ByteView logged_frame) {
+  const int64_t slice = get_slice(assigned.packet.time);
   if (slice >= get_first_open_slice(now)) {
     ledger_.add_packets(slice, 1);
-    if (slice >= first_slice_) slices_[slice].signaling.push_back(std::move(assigned));
+    if (slice >= first_slice_) slices_[slice].signaling.add_packet(std::move(assigned), logged_frame);
     return;
   }
   // The slice is already cut, so the packet gets its own fragment.
-  const auto hash =
-      static_cast<uint32_t>(hash_bytes(packet.frame, hash_integer(packet.time, packet.tie_rank)));
-  FragmentSet fragments;
-  insert_signaling_packet(options_, assigned, hash | kLateSignalingKeyBits,
-                          fragments.get_builder(get_call(assigned)));
-  fragments.emit_fragments(options_, slice, output_.fragments);
+  std::ranges::move(build_late_fragment(options_, assigned), std::back_inserter(output_.fragments));
 }
 
 void SliceCutter::update_identity(const LegIdentity& identity) {
-  for (auto& [slice, input] : slices_)
-    input.identity_changes[identity.leg] = {identity, input.signaling.size()};
+  for (auto& [slice, input] : slices_) input.signaling.update_identity(identity);
 }
 
 void SliceCutter::add_ip_fragment(StreamId stream, const CapturedPacket& packet) {
@@ -314,7 +212,7 @@ void SliceCutter::add_ip_fragment(StreamId stream, const CapturedPacket& packet)
   if (builder.tracks.empty()) {
     builder.tracks.push_back(make_track(options_, kFirstIpFragmentKey, packet));
   }
-  insert_packet(packet, builder.tracks.front(), builder);
+  insert_packet(packet, packet.frame, builder.tracks.front(), builder);
 }
 
 void SliceCutter::cut_due_slices(Timestamp now, size_t memory_limit) {

@@ -1,10 +1,8 @@
 #pragma once
 
-#include <deque>
-
-#include "signaling/tracker_output.h"
 #include "slicing/deferred_tracks.h"
 #include "slicing/log_encoder.h"
+#include "slicing/signaling_buffer.h"
 
 namespace callcap {
 
@@ -18,7 +16,8 @@ class SliceCutter {
 
   void add_interface(const CaptureInterface& interface) { options_.interfaces.push_back(interface); }
   void add_slice(LogSlice log);
-  void add_signaling_packet(AssignedPacket assigned, Timestamp now);
+  // `logged_frame` is empty, or an equal frame in the log of the packet's slice.
+  void add_signaling_packet(AssignedPacket assigned, Timestamp now, ByteView logged_frame = {});
   // Applies to the leg's buffered signaling packets.
   void update_identity(const LegIdentity& identity);
   // `packet` is part of a datagram of `stream`, and not older than kAttributionDelay.
@@ -44,14 +43,9 @@ class SliceCutter {
   void resume_from_checkpoint(Timestamp now, std::span<const StreamId> streams, std::span<SavedTrack> saved);
 
  private:
-  struct IdentityChange {
-    LegIdentity identity;
-    size_t signaling_count = 0;  // The size of BufferedSlice::signaling at the change.
-  };
   struct BufferedSlice {
     LogSlice log;
-    std::deque<AssignedPacket> signaling;
-    absl::flat_hash_map<LegId, IdentityChange> identity_changes;
+    SignalingBuffer signaling;
     std::map<std::pair<StreamId, uint32_t>, FragmentBuilder> ip_fragments;  // By stream and truncated size.
   };
   class Cut;
