@@ -34,6 +34,7 @@ ByteView LogEncoder::append_verbatim(uint32_t track, Timestamp time, ByteView fr
   append_entry(log_format::kVerbatimPacket, track, frame, time_delta, static_cast<uint32_t>(frame.size()));
   ++slice_.tracks[track].packet_count;
   slice_.tracks[track].payload_size += frame.size();
+  prefetch_memory(cursor_, std::min<size_t>(frame.size(), limit_ - cursor_));
   return {cursor_ - frame.size(), frame.size()};
 }
 
