@@ -126,20 +126,20 @@ void EngineCore::add_observations(std::span<const Observation> observations, boo
   const Timestamp start_time = state_.now;
   while (!observations.empty()) {
     advance_time(observations.front().time);
-    const size_t size = std::min(observations.size(), MediaRecorder::kMaxBlockSize);
-    observations = observations.subspan(add_block(observations.first(size), enforces_limits));
+    observations = observations.subspan(add_block(observations, enforces_limits));
   }
   if (state_.now > start_time) log_.set_input_time(state_.now);
 }
 
 size_t EngineCore::add_block(std::span<const Observation> observations, bool enforces_limits) {
   std::array<uint32_t, MediaRecorder::kMaxBlockSize> slots;
-  recorder_.predict_slots(observations, slots.data());
+  const size_t size = std::min(observations.size(), slots.size());
+  recorder_.predict_slots(observations.first(size), slots.data());
   const bool checks_memory = enforces_limits && exceeds_memory(kUnmatchedPercent, StreamKind::kUdp);
   const uint64_t cache_version = state_.streams.get_cache_version();
   const Timestamp next_tick = get_next_tick(state_.now);
   size_t count = 0;
-  for (; count < observations.size() && observations[count].time < next_tick; ++count) {
+  for (; count < size && observations[count].time < next_tick; ++count) {
     const Observation& observation = observations[count];
     state_.now = std::max(state_.now, observation.time);
     state_.statistics.observed_byte_count += observation.frame.size() + observation.truncated_size;
@@ -148,9 +148,7 @@ size_t EngineCore::add_block(std::span<const Observation> observations, bool enf
       recorder_.predict_slots({&observation, 1}, &slots[count]);
     Stream* stream = recorder_.find_predicted_stream(observation, slots[count]);
     if (!stream) {
-      // Signaling comes in runs, and all its bytes are read.
-      if (count + 1 < observations.size())
-        prefetch_memory(observations[count + 1].frame.data(), observations[count + 1].frame.size());
+      if (std::exchange(has_parsed_packet_, false)) prefetch_signaling(observations.subspan(count));
       decode_observation(observation, enforces_limits);
     } else if (checks_memory && !admit_media(stream->key)) {
       add_outcome(PacketOutcome::kDiscarded);
@@ -162,6 +160,13 @@ size_t EngineCore::add_block(std::span<const Observation> observations, bool enf
   ledger_.add_packets(get_slice(state_.now), count);
   state_.last_packet_time = std::max(state_.last_packet_time, log_.get_last_packet_time());
   return count;
+}
+
+void EngineCore::prefetch_signaling(std::span<const Observation> observations) {
+  if (observations.size() <= Tracker::kPrefetchDistance + 1) return;
+  const ByteView frame = observations[Tracker::kPrefetchDistance + 1].frame;
+  prefetch_memory(frame.data(), frame.size());
+  tracker_->prefetch_packet(observations[Tracker::kPrefetchDistance].frame);
 }
 
 void EngineCore::decode_observation(const Observation& observation, bool enforces_limits) {
@@ -238,6 +243,7 @@ bool EngineCore::add_signaling(const Observation& observation, const DecodedPack
 
 bool EngineCore::skip_signaling(const Observation& observation, const DecodedPacket& packet) {
   if (!may_be_signaling(packet)) return false;
+  has_parsed_packet_ = true;
   Observation timed = observation;
   timed.time = state_.now;
   const std::optional<SkippedMessage> message = tracker_->examine_datagram(timed, packet);

@@ -71,8 +71,11 @@ class EngineCore {
   Timestamp get_time() const { return state_.now; }
 
  private:
-  // Returns the number of observations that it consumed, which end before the next tick.
+  // Returns the number of observations that it consumed, which are at most one block and end before the
+  // next tick.
   size_t add_block(std::span<const Observation> observations, bool enforces_limits);
+  // The first of `observations` is the present one.
+  void prefetch_signaling(std::span<const Observation> observations);
   void decode_observation(const Observation& observation, bool enforces_limits);
   // Returns the frame if it is possible media, and otherwise enters the outcome of the packet.
   std::optional<MediaFrame> route_packet(const Observation& observation, const DecodedPacket& packet);
@@ -131,6 +134,7 @@ class EngineCore {
   Timestamp last_heuristic_time_ = 0;  // Of a packet with DecodedPacket::is_found_by_heuristic.
   Timestamp downtime_end_ = 0;         // Of the latest CaptureLoss::Scope::kNodeDown.
   std::array<uint64_t, 64> tunnel_signatures_{};
+  bool has_parsed_packet_ = false;  // The last decoded packet may be signaling. It affects only prefetching.
 };
 
 }  // namespace callcap

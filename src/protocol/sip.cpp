@@ -189,6 +189,13 @@ void skip_to_sip_message(std::string_view& input) {
   while (!input.empty() && !starts_with_sip_message(input)) take_line(input);
 }
 
+std::string_view guess_call_id(std::string_view input) {
+  constexpr std::string_view kPrefix = "Call-ID: ";
+  while (!input.empty() && !input.starts_with(kPrefix)) take_until(input, '\n');
+  input.remove_prefix(std::min(kPrefix.size(), input.size()));
+  return take_line(input);
+}
+
 std::optional<SipMessage> parse_sip_message(std::string_view input) {
   std::string_view remaining = input.substr(std::min(input.find_first_not_of("\r\n"), input.size()));
   const std::string_view start_line = take_line(remaining);

@@ -72,6 +72,9 @@ bool starts_with_sip_message(std::string_view input);
 // Removes the first line from `input`, and all further lines before a request line or a status line.
 void skip_to_sip_message(std::string_view& input);
 
+// Returns the rest of the first line that starts with "Call-ID: ", or an empty string. It ignores other spellings.
+std::string_view guess_call_id(std::string_view input);
+
 // Returns nothing unless `input` starts with a SIP message, after any empty lines. The message may be cut
 // off. Without Content-Length, the body extends to the end of `input`.
 std::optional<SipMessage> parse_sip_message(std::string_view input);

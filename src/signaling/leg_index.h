@@ -25,6 +25,11 @@ class LegIndex {
   // Both are in order of id, and empty beyond kMaxLegsPerKey.
   absl::InlinedVector<LegId, 4> find_leg_ids(uint64_t key) const;
   std::vector<Leg*> find_legs(uint64_t key) const;
+  // Returns a default id unless `key` has had exactly one leg.
+  LegId find_only_leg(uint64_t key) const {
+    const auto entry = unique_keys_.find(key);
+    return entry == unique_keys_.end() ? LegId{} : entry->second;
+  }
   void prefetch_key(uint64_t key) const { unique_keys_.prefetch(key); }
 
   // At the limit, `key` replaces the leg's latest key.

@@ -138,6 +138,20 @@ LegSnapshot LegTable::take_snapshot() const {
   return snapshot;
 }
 
+void LegTable::prefetch_call(uint64_t call_id_hash) {
+  auto& [unresolved, first, second] = prefetched_legs_;
+  for (const auto& [id, level] : {std::pair(second, 1), {first, 0}}) {
+    if (const auto entry = id == LegId{} ? legs_.end() : legs_.find(id); entry != legs_.end())
+      prefetch_entry(entry->second, level);
+  }
+  // The messages of one hop and of the next usually follow each other.
+  const LegId next = alias_index_.find_only_leg(unresolved.call_id_hash);
+  const bool is_repeated = next == first || next == second;
+  second = std::exchange(first, is_repeated ? LegId{} : next);
+  if (!is_repeated) legs_.prefetch(next);
+  alias_index_.prefetch_key(unresolved.call_id_hash = call_id_hash);
+}
+
 void LegTable::prefetch_entry(const Entry& entry, int level) {
   if (entry.leg) return level == 0 ? prefetch_leg<0>(*entry.leg) : prefetch_leg<1>(*entry.leg);
   // The reference count precedes the object.

@@ -21,11 +21,16 @@ using LegSnapshot = std::vector<std::shared_ptr<const PackedLeg>>;
 // has no effect on the content of a leg. A Leg is valid until it is erased, or until a pack function is called.
 class LegTable {
  public:
+  static constexpr size_t kPrefetchStepCount = 4;
+
   LegTable() = default;
   LegTable(const LegTable&) = delete;
 
   size_t size() const { return legs_.size(); }
   Leg* find_leg(const LegId& id) const;
+  // Starts to load the leg with that Call-ID into the CPU cache. Each call also takes the next step for the
+  // previous ones, so the leg is there after kPrefetchStepCount calls.
+  void prefetch_call(uint64_t call_id_hash);
   // These two leave a leg packed.
   std::optional<LegOutline> find_outline(const LegId& id) const;
   MediaNodeIds list_media_nodes(const LegId& id) const;
@@ -101,6 +106,7 @@ class LegTable {
   mutable std::vector<LegId> looked_up_legs_;
   std::vector<LegId> earlier_looked_up_legs_;
   Timestamp repacking_time_ = 0;
+  std::array<LegId, kPrefetchStepCount - 1> prefetched_legs_;  // From the latest to the earliest.
   absl::btree_set<std::pair<Timestamp, LegId>> evictable_legs_;
   size_t total_size_ = 0;
   size_t evictable_size_ = 0;

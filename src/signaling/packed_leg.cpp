@@ -23,7 +23,6 @@ LegOutline::LegOutline(const Leg& leg)
       is_active(leg.is_active() || leg.is_counted),
       is_in_route(leg.get_acknowledgement() != Acknowledgement::kBypassing),
       has_selectors(!leg.selection.selectors.empty()),
-      is_selection_confirmed(leg.selection.is_confirmed),
       has_unpublished_change(leg.unpublished_change_time != 0),
  is_publication_scheduled(leg.publication_deadline != 0) {
  for (const Attempt& attempt : leg.get_attempts()) last_attempt_start = std::max(last_attempt_start, attempt.start);

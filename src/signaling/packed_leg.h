@@ -23,7 +23,6 @@ struct LegOutline {
   bool is_active;  // Or counted as active.
   bool is_in_route;  // The requests in its dialog pass this node.
   bool has_selectors;
-  bool is_selection_confirmed;
   bool has_unpublished_change;
   bool is_publication_scheduled;
 };

@@ -140,11 +140,10 @@ bool apply_peer_selection(TrackerState& state, Leg& leg, NodeId sender, const pb
 std::shared_ptr<const RecordingEvidence> make_recording_evidence(
     const TrackerState& state, const LegId& id,
     const std::function<Timestamp(const std::string&)>& get_watermark) {
-  const std::optional<LegOutline> outline = state.legs.find_outline(id);
-  const bool is_doubtful =
-      state.selector_filter.needs_confirmation() && !(outline && outline->is_selection_confirmed);
-  if (!is_doubtful && !(outline && outline->has_selectors)) return nullptr;
   const Leg* leg = state.legs.find_leg(id);
+  const bool is_doubtful =
+      state.selector_filter.needs_confirmation() && !(leg && leg->selection.is_confirmed);
+  if (!is_doubtful && (!leg || leg->selection.selectors.empty())) return nullptr;
   if (!leg) return std::make_shared<RecordingEvidence>(RecordingEvidence{.call_start = {0, state.now}});
   const auto evidence = std::make_shared<RecordingEvidence>(
       RecordingEvidence{.selectors = leg->selection.selectors,

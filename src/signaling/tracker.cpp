@@ -391,6 +391,12 @@ std::vector<DiscoveredAddress> Tracker::match_unbound_streams(std::span<const Un
   return signaling::match_unbound_streams(implementation_->get_state(), streams);
 }
 
+void Tracker::prefetch_packet(ByteView frame) {
+  static_assert(kPrefetchDistance == LegTable::kPrefetchStepCount);
+  TrackerState& state = implementation_->get_state();
+  state.legs.prefetch_call(hash_call_id(guess_call_id(as_text(frame)), state.options.hash_key));
+}
+
 bool Tracker::add_packet(const Observation& observation, const DecodedPacket& packet, uint16_t link_type,
                          uint16_t tie_rank) {
   return implementation_->add_packet(observation, packet, link_type, tie_rank);

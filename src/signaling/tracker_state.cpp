@@ -4,15 +4,12 @@
 #include "records/conversions.h"
 #include "records/receipts.h"
 #include "signaling/binding_delivery.h"
-#include "signaling/leg_prefetch.h"
 
 namespace callcap::signaling {
 namespace {
 
 // A message and its forwarded copy give one record, and a refusal usually arrives before the first.
 constexpr Duration kPublicationDelay = 500 * kMillisecond;
-// A leg is assumed to stay in the CPU cache this long.
-constexpr Duration kCacheLifetime = 10 * kMillisecond;
 
 void serialize_scalars(auto& state, auto& archive) {
   archive.serialize_fields(state.now, state.node_names, state.admission, state.hep_coverage,
@@ -82,8 +79,6 @@ Leg* TrackerState::find_dialog_leg(std::string_view call_id, std::string_view fr
                                    std::string_view to_tag) const {
   const auto get_rank = [](const Leg* leg) { return !leg ? 0 : leg->has_sip ? 3 : leg->start != 0 ? 2 : 1; };
   Leg* forward = legs.find_leg(make_id(call_id, from_tag));
-  if (forward) prefetch_leg<0>(*forward);
-  if (forward && now > forward->last_signaling_time + kCacheLifetime) prefetch_leg<1>(*forward);
   if (forward && forward->has_sip) return forward;
   Leg* reverse = legs.find_leg(make_id(call_id, to_tag));
   return get_rank(reverse) > get_rank(forward) ? reverse : forward;
