@@ -1,5 +1,6 @@
 // Measures the engine's CPU time per call and its memory on a proxy with the generator's default mix, in the
-// last 30 s of a run. It includes the log's compression and the checkpoints. Equal digests show equal outputs.
+// last 30 s of a run. It includes the log's compression and the checkpoints. Equal digests show equal
+// outputs.
 #include <fmt/core.h>
 #include <sys/resource.h>
 
@@ -143,14 +144,15 @@ std::shared_ptr<const Topology> make_topology(const traffic::Topology& generated
 
 void run_benchmark(const Options& options, const std::string& mode) {
   const Duration duration = options.seconds * kSecond;
-  const traffic::TrafficModel model({.proxy_count = 1,
-                                     .relay_count = 48,
-                                     .gateway_count = 48,
-                                     .zipf_exponent = 0,
-                                     .concurrent_calls = static_cast<int>(options.call_rate * kMeanCallSeconds),
-                                     .duration = duration + kMinute,
-                                     .ramp_time = 35 * kSecond,
-                                     .packet_rate_divisor = 100});
+  const traffic::TrafficModel model(
+      {.proxy_count = 1,
+       .relay_count = 48,
+       .gateway_count = 48,
+       .zipf_exponent = 0,
+       .concurrent_calls = static_cast<int>(options.call_rate * kMeanCallSeconds),
+       .duration = duration + kMinute,
+       .ramp_time = 35 * kSecond,
+       .packet_rate_divisor = 100});
   traffic::ObservationStream stream(model, {.node_indexes = {0}});
   MeasuredProxy proxy(mode, make_topology(model.get_topology()));
   for (Duration end = kPollInterval; end <= duration; end += kPollInterval) {
@@ -176,7 +178,8 @@ int main(int argument_count, char** arguments) {
   callcap::Options options;
   CLI::App application("The cost of a call on a proxy");
   application.add_option("--call-rate", options.call_rate, "New calls per second");
-  application.add_option("--seconds", options.seconds, "Duration of the traffic")->check(CLI::Range(30, 3600));
+  application.add_option("--seconds", options.seconds, "Duration of the traffic")
+      ->check(CLI::Range(30, 3600));
   application.add_option("--mode", options.modes, "Peak memory is valid only for the first")
       ->check(CLI::IsMember(options.modes));
   CLI11_PARSE(application, argument_count, arguments);

@@ -232,8 +232,9 @@ bool EngineCore::add_signaling(const Observation& observation, const DecodedPack
   if (!tracker_->add_packet(timed, packet, link_type, log_.get_next_tie_rank(state_.now))) return false;
   const ByteView logged_frame = log_packet(observation);
   // The only output of most packets is the packet itself, which then needs no second buffer.
-  if (auto& packets = tracker_->get_output().packets; packets.size() == 1 &&
-      packets[0].packet.time == state_.now && as_text(packets[0].packet.frame) == as_text(observation.frame)) {
+  if (auto& packets = tracker_->get_output().packets;
+      packets.size() == 1 && packets[0].packet.time == state_.now &&
+      as_text(packets[0].packet.frame) == as_text(observation.frame)) {
     cutter_.add_signaling_packet(std::move(packets[0]), state_.now, logged_frame);
     packets.clear();
   }

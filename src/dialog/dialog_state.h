@@ -47,7 +47,9 @@ class DialogState {
   Timestamp get_answer_time() const { return answered_at_; }
   Timestamp get_end() const { return end_; }
   // The time of the answer, or else of the end, or else kMaxTimestamp.
-  Timestamp get_setup_end() const { return answered_at_ != 0 ? answered_at_ : end_ != 0 ? end_ : kMaxTimestamp; }
+  Timestamp get_setup_end() const {
+    return answered_at_ != 0 ? answered_at_ : end_ != 0 ? end_ : kMaxTimestamp;
+  }
   Timestamp get_conversation_end() const { return conversation_end_; }  // As in pb::LegRecord.
   EndReason get_end_reason() const { return end_reason_; }
   uint16_t get_final_status() const { return final_status_; }

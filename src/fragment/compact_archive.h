@@ -7,8 +7,8 @@
 #include "base/time.h"
 #include "fragment/archive.h"
 
-// Serializes one object with the field lists of archive.h, and under its rules for new fields, in about a third
-// of the size. Maps are not supported.
+// Serializes one object with the field lists of archive.h, and under its rules for new fields, in about a
+// third of the size. Maps are not supported.
 //
 // A field list has a header, a bit for each field that is not zero, false or empty, and the values of those
 // fields. An 8-byte integer has only its significant bytes, or those in which it differs from a base time.
@@ -67,8 +67,8 @@ struct Writer {
   [[gnu::always_inline]] void operator()(const Fields&... fields) {
     static_assert(sizeof...(Fields) <= 64);
     constexpr size_t kMaskSize = (sizeof...(Fields) + 7) / 8;
-    write_fixed(
-        archive_schema::FieldListHeader{sizeof...(Fields), archive_schema::kTypeHashes<Writer, Fields...>.back()});
+    write_fixed(archive_schema::FieldListHeader{sizeof...(Fields),
+                                                archive_schema::kTypeHashes<Writer, Fields...>.back()});
     uint8_t* const mask_position = std::exchange(cursor, cursor + kMaskSize);
     uint64_t mask = 0;
     int index = 0;
@@ -152,7 +152,8 @@ struct Reader {
   Timestamp base_time;
 
   [[gnu::always_inline]] bool has_bytes(size_t size) {
-    if (end - cursor >= static_cast<ptrdiff_t>(size)) [[likely]] return true;
+    if (end - cursor >= static_cast<ptrdiff_t>(size)) [[likely]]
+      return true;
     set_failed();
     return false;
   }
@@ -161,7 +162,8 @@ struct Reader {
   template <typename... Fields>
   [[gnu::always_inline]] void operator()(Fields&... fields) {
     const auto [field_count, type_hash] = read_fixed<archive_schema::FieldListHeader>();
-    if (field_count > sizeof...(Fields) || type_hash != archive_schema::kTypeHashes<Reader, Fields...>[field_count])
+    if (field_count > sizeof...(Fields) ||
+        type_hash != archive_schema::kTypeHashes<Reader, Fields...>[field_count])
       return set_failed();
     const uint64_t mask = read_integer((field_count + 7) / 8);
     int index = 0;
@@ -216,7 +218,8 @@ struct Reader {
   }
 
   template <typename T>
-  static const uint8_t* read_composite(const uint8_t* cursor, const uint8_t* end, Timestamp base_time, T& value) {
+  static const uint8_t* read_composite(const uint8_t* cursor, const uint8_t* end, Timestamp base_time,
+                                       T& value) {
     Reader reader{cursor, end, base_time};
     if constexpr (archive_schema::HasFieldList<T, Reader>) {
       [[clang::always_inline]] value.serialize(reader);
@@ -227,7 +230,8 @@ struct Reader {
       value = reader.read_fixed<T>();
     } else if constexpr (std::is_same_v<T, std::string>) {
       const size_t size = reader.read_count();
-      value = std::string(reinterpret_cast<const char*>(std::exchange(reader.cursor, reader.cursor + size)), size);
+      value = std::string(reinterpret_cast<const char*>(std::exchange(reader.cursor, reader.cursor + size)),
+                          size);
     } else {
       value.resize(reader.read_count());
       for (auto& element : value) reader.read_value(element);
@@ -251,7 +255,8 @@ Bytes write_compact_archive(const auto& object, Timestamp base_time) {
   // A byte of memory takes at most the header and the mask of a field list, and itself.
   constexpr size_t kMaxExpansion = 4;
   thread_local Bytes buffer;
-  buffer.resize(std::max(buffer.size(), sizeof(base_time) + kMaxExpansion * measure_object(object) + 2 * compact_archive::kPaddingSize));
+  buffer.resize(std::max(buffer.size(), sizeof(base_time) + kMaxExpansion * measure_object(object) +
+                                            2 * compact_archive::kPaddingSize));
   compact_archive::Writer writer{buffer.data(), base_time};
   writer.write_fixed(base_time);
   writer.write_value(object);
@@ -259,10 +264,12 @@ Bytes write_compact_archive(const auto& object, Timestamp base_time) {
   return {buffer.data(), writer.cursor};
 }
 
-// Reads into a default-constructed object, whose containers must be empty. Returns false if `input` is invalid.
+// Reads into a default-constructed object, whose containers must be empty. Returns false if `input` is
+// invalid.
 bool read_compact_archive(ByteView input, auto& object) {
   if (input.size() < compact_archive::kPaddingSize) return false;
-  compact_archive::Reader reader{input.data(), input.data() + input.size() - compact_archive::kPaddingSize, 0};
+  compact_archive::Reader reader{input.data(), input.data() + input.size() - compact_archive::kPaddingSize,
+                                 0};
   reader.base_time = reader.read_fixed<Timestamp>();
   reader.read_value(object);
   return reader.cursor == reader.end;

@@ -21,7 +21,8 @@ struct SipHeader {
   // `lower_case_name` is the long form, and `compact_name` the one-letter form, if any.
   [[gnu::always_inline]] bool has_name(std::string_view lower_case_name, char compact_name = 0) const {
     if (name.size() == 1 && compact_name != 0) return text::to_lower(name[0]) == compact_name;
-    return name.size() == lower_case_name.size() && std::ranges::equal(name, lower_case_name, {}, text::to_lower);
+    return name.size() == lower_case_name.size() &&
+           std::ranges::equal(name, lower_case_name, {}, text::to_lower);
   }
   bool is_asserted_identity() const {
     return has_name("p-asserted-identity") || has_name("p-preferred-identity") || has_name("remote-party-id");
@@ -72,7 +73,8 @@ bool starts_with_sip_message(std::string_view input);
 // Removes the first line from `input`, and all further lines before a request line or a status line.
 void skip_to_sip_message(std::string_view& input);
 
-// Returns the rest of the first line that starts with "Call-ID: ", or an empty string. It ignores other spellings.
+// Returns the rest of the first line that starts with "Call-ID: ", or an empty string. It ignores other
+// spellings.
 std::string_view guess_call_id(std::string_view input);
 
 // Returns nothing unless `input` starts with a SIP message, after any empty lines. The message may be cut

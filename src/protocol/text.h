@@ -46,7 +46,8 @@ inline bool starts_with_ignoring_case(std::string_view input, std::string_view p
 
 // Returns the index of the first of `characters`, or the size of `input`. On short text it is faster than a
 // call of memchr.
-[[gnu::always_inline]] inline size_t find_character(std::string_view input, std::same_as<char> auto... characters) {
+[[gnu::always_inline]] inline size_t find_character(std::string_view input,
+                                                    std::same_as<char> auto... characters) {
   constexpr size_t kBlockSize = 16;
   using Block = char __attribute__((ext_vector_type(kBlockSize)));
   using Matches = bool __attribute__((ext_vector_type(kBlockSize)));
@@ -59,7 +60,8 @@ inline bool starts_with_ignoring_case(std::string_view input, std::string_view p
   for (size_t offset = 0;; offset = std::min(offset + kBlockSize, last_offset)) {
     Block block;
     std::memcpy(&block, input.data() + offset, kBlockSize);
-    const auto mask = __builtin_bit_cast(uint16_t, __builtin_convertvector(((block == characters) | ...), Matches));
+    const auto mask =
+        __builtin_bit_cast(uint16_t, __builtin_convertvector(((block == characters) | ...), Matches));
     if (mask != 0) return offset + std::countr_zero(mask);
     if (offset == last_offset) return input.size();
   }

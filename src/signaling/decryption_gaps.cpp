@@ -34,7 +34,8 @@ TimeRange DecryptionGaps::take_signaling_loss() {
         [&](const PackedLeg& leg) { return leg.get_outline().end == 0 && leg.has_hop(check_hop); },
         [&](const Leg& leg) {
           if (leg.get_end() != 0) return;
-          for (const Attempt& attempt : leg.get_attempts()) check_hop(attempt.source_host, attempt.destination_host);
+          for (const Attempt& attempt : leg.get_attempts())
+            check_hop(attempt.source_host, attempt.destination_host);
         });
     unchecked_ranges_.clear();
     next_check_time_ = state_.now + kIntervalPerLeg * static_cast<Duration>(state_.legs.size());
@@ -48,12 +49,13 @@ TimeRange DecryptionGaps::take_signaling_loss() {
 
 bool DecryptionGaps::is_gap_due(uint64_t key, Timestamp attempt_start) const {
   const auto published = publication_times_.find(key);
-  return ranges_.contains(key) && (published == publication_times_.end() || attempt_start >= published->second);
+  return ranges_.contains(key) &&
+         (published == publication_times_.end() || attempt_start >= published->second);
 }
 
 bool DecryptionGaps::is_setup_lost(const LegOutline& leg) const {
-  return leg.has_sip &&
-         lost_range_.overlaps({leg.start - UnreadableTraffic::kReactionTime, leg.setup_end + kForwardingWindow});
+  return leg.has_sip && lost_range_.overlaps({leg.start - UnreadableTraffic::kReactionTime,
+                                              leg.setup_end + kForwardingWindow});
 }
 
 TimeRange DecryptionGaps::find_range(const Leg& leg, Cause cause) const {
@@ -73,7 +75,9 @@ void DecryptionGaps::publish_gaps(Timestamp time) {
   const auto may_have_gap = [&](const PackedLeg& leg) {
     const auto has_new_range = [&](HostId source, HostId destination) {
       for (size_t index = 0; index < DecryptionFailure::kCauseCount; ++index) {
-        if (is_gap_due(make_key(static_cast<Cause>(index), source, destination), leg.get_outline().last_attempt_start)) return true;
+        if (is_gap_due(make_key(static_cast<Cause>(index), source, destination),
+                       leg.get_outline().last_attempt_start))
+          return true;
       }
       return false;
     };

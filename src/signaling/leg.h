@@ -62,7 +62,8 @@ struct SdpBinding {
 
   void serialize(auto& archive) {
     archive(id, local, local_rtcp, peer, peer_rtcp, signaling_address, range, answer_time, hep, format_index,
-            is_ended_by_message, is_relay_port, is_originated, is_start_missed, peer_role, is_encrypted, is_tcp);
+            is_ended_by_message, is_relay_port, is_originated, is_start_missed, peer_role, is_encrypted,
+            is_tcp);
   }
 };
 

@@ -4,7 +4,9 @@
 
 namespace callcap::signaling {
 
-bool LegIndex::has_key(const Leg& leg, uint64_t key) const { return std::ranges::count(leg.*keys_, key) != 0; }
+bool LegIndex::has_key(const Leg& leg, uint64_t key) const {
+  return std::ranges::count(leg.*keys_, key) != 0;
+}
 
 size_t LegIndex::count_legs(uint64_t key) const {
   const auto shared = shared_keys_.find(key);

@@ -21,7 +21,8 @@ size_t measure_leg(const Leg& leg) { return measure_object(leg) + kIndexSizePerL
 bool is_idle(const Leg& leg, Timestamp now) {
   return leg.publication_deadline == 0 &&
          (!leg.has_pending_attempt() || now > leg.last_signaling_time + kSetupActivityTimeout) &&
-         std::ranges::all_of(leg.local_bindings, [](const Binding& binding) { return binding.local.port == 0; });
+         std::ranges::all_of(leg.local_bindings,
+                             [](const Binding& binding) { return binding.local.port == 0; });
 }
 
 std::shared_ptr<PackedLeg> pack_leg(Leg& leg) {
@@ -130,7 +131,9 @@ LegSnapshot LegTable::take_snapshot() const {
   LegSnapshot snapshot;
   snapshot.reserve(entries.size());
   for (size_t index = 0; index < entries.size(); ++index) {
-    const auto get_entry = [&](size_t distance) { return entries[std::min(index + distance, entries.size() - 1)]; };
+    const auto get_entry = [&](size_t distance) {
+      return entries[std::min(index + distance, entries.size() - 1)];
+    };
     prefetch_entry(*get_entry(kPrefetchDistance), 0);
     if (Leg* leg = get_entry(kPrefetchDistance / 2)->leg.get()) prefetch_leg<1>(*leg);
     snapshot.push_back(entries[index]->leg ? pack_leg(*entries[index]->leg) : entries[index]->packed);
@@ -155,7 +158,8 @@ void LegTable::prefetch_call(uint64_t call_id_hash) {
 void LegTable::prefetch_entry(const Entry& entry, int level) {
   if (entry.leg) return level == 0 ? prefetch_leg<0>(*entry.leg) : prefetch_leg<1>(*entry.leg);
   // The reference count precedes the object.
-  if (level == 0) return prefetch_memory(reinterpret_cast<const char*>(entry.packed.get()) - 8, sizeof(PackedLeg));
+  if (level == 0)
+    return prefetch_memory(reinterpret_cast<const char*>(entry.packed.get()) - 8, sizeof(PackedLeg));
   prefetch_memory(entry.packed->get_bytes().data(), entry.packed->get_bytes().size());
 }
 

@@ -17,8 +17,9 @@ namespace callcap::signaling {
 // All legs at one time. It does not refer to the table, so any thread may use it.
 using LegSnapshot = std::vector<std::shared_ptr<const PackedLeg>>;
 
-// Owns the legs, their indexes and their timers. An idle leg is held as a PackedLeg until it is next used. That
-// has no effect on the content of a leg. A Leg is valid until it is erased, or until a pack function is called.
+// Owns the legs, their indexes and their timers. An idle leg is held as a PackedLeg until it is next used.
+// That has no effect on the content of a leg. A Leg is valid until it is erased, or until a pack function is
+// called.
 class LegTable {
  public:
   static constexpr size_t kPrefetchStepCount = 4;
@@ -66,8 +67,8 @@ class LegTable {
   // Returns the next leg whose timer expired by `now`, or null. The caller sets Leg::timer to 0.
   Leg* take_expired_timer(Timestamp now);
 
-  // Visits legs in order of id. It skips the packed ones for which `may_match` is false. `visit` must not erase a
-  // leg, or keep a reference to one.
+  // Visits legs in order of id. It skips the packed ones for which `may_match` is false. `visit` must not
+  // erase a leg, or keep a reference to one.
   void visit_legs(absl::FunctionRef<bool(const PackedLeg&)> may_match, absl::FunctionRef<void(Leg&)> visit);
   void visit_legs(const EndpointFilter& filter, absl::FunctionRef<void(Leg&)> visit);
 

@@ -24,8 +24,9 @@ LegOutline::LegOutline(const Leg& leg)
       is_in_route(leg.get_acknowledgement() != Acknowledgement::kBypassing),
       has_selectors(!leg.selection.selectors.empty()),
       has_unpublished_change(leg.unpublished_change_time != 0),
- is_publication_scheduled(leg.publication_deadline != 0) {
- for (const Attempt& attempt : leg.get_attempts()) last_attempt_start = std::max(last_attempt_start, attempt.start);
+      is_publication_scheduled(leg.publication_deadline != 0) {
+  for (const Attempt& attempt : leg.get_attempts())
+    last_attempt_start = std::max(last_attempt_start, attempt.start);
 }
 
 uint16_t EndpointFilter::make_key(const IpAddress& address) {
@@ -54,7 +55,7 @@ PackedLeg::PackedLeg(const Leg& leg) : outline_(leg), media_nodes_(list_media_no
   for (const auto& bindings : {std::span(leg.derived_bindings), std::span(leg.ended_bindings)}) {
     for (const DerivedBinding& derived : bindings) {
       add_addresses(derived.binding.local.address, derived.binding.local_rtcp.address,
- derived.binding.signaling_address);
+                    derived.binding.signaling_address);
       add_unique(endpoint_keys_, derived.binding.local.port);
     }
   }

@@ -20,7 +20,7 @@ struct LegOutline {
   Timestamp timer;
   bool has_sip;
   bool is_admitted;
-  bool is_active;  // Or counted as active.
+  bool is_active;    // Or counted as active.
   bool is_in_route;  // The requests in its dialog pass this node.
   bool has_selectors;
   bool has_unpublished_change;

@@ -64,7 +64,8 @@ void SharedGaps::publish_gaps(Timestamp time) {
     report_possible_attempt(state_, leg, missing_copy_range_);
     for (const Attempt& attempt : leg.get_attempts()) {
       for (const HopGap& gap : kHopGaps)
-        publish_range(make_key(gap.cause, attempt.source_host, attempt.destination_host), gap.reason, gap.message);
+        publish_range(make_key(gap.cause, attempt.source_host, attempt.destination_host), gap.reason,
+                      gap.message);
     }
   });
   ranges_.clear();

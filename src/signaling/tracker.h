@@ -89,7 +89,8 @@ class Tracker {
   // gives a gap to each leg that may own one of them. It takes time proportional to the number of legs.
   std::vector<DiscoveredAddress> match_unbound_streams(std::span<const UnboundStream> streams);
 
-  // Call it for the frame that add_packet will get kPrefetchDistance packets later. It affects only the speed.
+  // Call it for the frame that add_packet will get kPrefetchDistance packets later. It affects only the
+  // speed.
   void prefetch_packet(ByteView frame);
   // `packet` is the decoded frame of `observation`. Returns false, and keeps nothing, if it is a UDP datagram
   // that is not signaling or an ICMP message that quotes none: the caller then treats it as media.

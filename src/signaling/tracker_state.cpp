@@ -203,7 +203,9 @@ void TrackerState::save_tables(ArchiveWriter& archive) const {
   std::ranges::sort(sorted);
   archive(uint64_t{sorted.size()});
   for (size_t index = 0; index < sorted.size(); ++index) {
-    const auto get_leg = [&](size_t distance) { return sorted[std::min(index + distance, sorted.size() - 1)].second; };
+    const auto get_leg = [&](size_t distance) {
+      return sorted[std::min(index + distance, sorted.size() - 1)].second;
+    };
     prefetch_memory(get_leg(8), sizeof(PackedLeg));
     prefetch_memory(get_leg(4)->get_bytes().data(), get_leg(4)->get_bytes().size());
     archive(get_leg(0)->measured_size);

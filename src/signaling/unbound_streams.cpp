@@ -136,8 +136,7 @@ std::vector<DiscoveredAddress> match_unbound_streams(TrackerState& state,
       match_binding(leg, derived);
       const auto entry = second_streams_by_source.find(derived.binding.peer);
       if (entry == second_streams_by_source.end()) continue;
-      for (const UnboundStream* stream : entry->second)
-        report_forwarded_sender(state, leg, derived, *stream);
+      for (const UnboundStream* stream : entry->second) report_forwarded_sender(state, leg, derived, *stream);
     }
   });
   return discovered;

@@ -70,7 +70,8 @@ bool UndecodedTraffic::publish_event(const Leg& leg) {
   *event.mutable_range() = to_proto(find_overlap(outline, kAnyHost));
   if (!find_overlap(outline, kThisNode).is_empty()) event.set_source(encode_endpoint({}));
   for (const Attempt& attempt : leg.get_attempts()) {
-    if (!find_overlap(outline, attempt.source_host).is_empty()) event.set_source(encode_endpoint(attempt.source));
+    if (!find_overlap(outline, attempt.source_host).is_empty())
+      event.set_source(encode_endpoint(attempt.source));
     if (!find_overlap(outline, attempt.destination_host).is_empty())
       event.set_source(encode_endpoint(attempt.destination));
   }

@@ -57,7 +57,8 @@ void insert_packet(const CapturedPacket& packet, ByteView frame, Track& track, F
   track.packets.insert(std::ranges::upper_bound(track.packets, get_order(record), {}, get_order), record);
 }
 
-std::vector<EmittedFragment> build_late_fragment(const FragmentOptions& options, const AssignedPacket& assigned) {
+std::vector<EmittedFragment> build_late_fragment(const FragmentOptions& options,
+                                                 const AssignedPacket& assigned) {
   const CapturedPacket& packet = assigned.packet;
   const auto hash =
       static_cast<uint32_t>(hash_bytes(packet.frame, hash_integer(packet.time, packet.tie_rank)));
@@ -117,7 +118,8 @@ void SignalingBuffer::insert_packets(const FragmentOptions& options) {
     for (size_t index = 0; index < block.size(); ++index) {
       const Packet& upcoming = block[std::min(index + kPrefetchDistance, block.size() - 1)];
       prefetch_memory(upcoming.frame.data(), upcoming.frame.size());
-      if (upcoming.builder) prefetch_memory(upcoming.builder, sizeof(PayloadBuffer) + sizeof(FragmentBuilder::tracks));
+      if (upcoming.builder)
+        prefetch_memory(upcoming.builder, sizeof(PayloadBuffer) + sizeof(FragmentBuilder::tracks));
       const auto& [assigned, frame, builder, first_key] = block[index];
       if (builder) insert_signaling_packet(options, assigned, frame, first_key, *builder);
     }

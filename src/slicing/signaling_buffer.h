@@ -10,7 +10,8 @@ void insert_packet(const CapturedPacket& packet, ByteView frame, Track& track, F
 Track make_track(const FragmentOptions& options, uint32_t key, const CapturedPacket& packet);
 
 // Returns the fragment of a packet whose slice is already cut.
-std::vector<EmittedFragment> build_late_fragment(const FragmentOptions& options, const AssignedPacket& assigned);
+std::vector<EmittedFragment> build_late_fragment(const FragmentOptions& options,
+                                                 const AssignedPacket& assigned);
 
 // The signaling packets of one slice, until its cut.
 class SignalingBuffer {
