@@ -1,5 +1,6 @@
 #include "signaling/leg_table.h"
 
+#include "base/parallel.h"
 #include "base/status.h"
 #include "fragment/compact_archive.h"
 #include "signaling/leg_prefetch.h"
@@ -11,6 +12,8 @@ constexpr Duration kTimerInterval = 100 * kMillisecond;
 // Most calls are answered or rejected within this time of their last message.
 constexpr Duration kSetupActivityTimeout = 10 * kSecond;
 
+constexpr size_t kLegsPerTask = 2048;  // Of a snapshot.
+constexpr size_t kPrefetchDistance = 4;
 // Of the table, its timer queue and its alias index.
 constexpr size_t kIndexSizePerLeg = 256;
 
@@ -30,6 +33,30 @@ std::shared_ptr<PackedLeg> pack_leg(Leg& leg) {
   auto packed = std::make_shared<PackedLeg>(leg);
   packed->measured_size = leg.measured_size = measured_size;
   return packed;
+}
+
+using Snapshot = std::vector<std::pair<LegId, std::shared_ptr<const PackedLeg>>>;
+
+ByteChain serialize_snapshot(Snapshot snapshot) {
+  std::ranges::sort(snapshot, {}, &Snapshot::value_type::first);
+  const auto get_leg = [&](size_t index) { return snapshot[std::min(index, snapshot.size() - 1)].second.get(); };
+  ByteChain pieces;
+  for (size_t start = 0; start < snapshot.size(); start += kLegsPerTask) {
+    const size_t end = std::min(start + kLegsPerTask, snapshot.size());
+    size_t size = 0;
+    for (size_t index = start; index < end; ++index) size += get_leg(index)->get_bytes().size() + 2 * sizeof(uint64_t);
+    Bytes piece;
+    reserve_huge_pages(piece, size);
+    ByteWriter writer(piece);
+    for (size_t index = start; index < end; ++index) {
+      const ByteView upcoming = get_leg(index + kPrefetchDistance)->get_bytes();
+      prefetch_memory(upcoming.data(), upcoming.size());
+      writer.write_fixed(get_leg(index)->measured_size);
+      writer.write_sized_bytes(get_leg(index)->get_bytes());
+    }
+    pieces.append_piece(SharedBytes(std::move(piece)));
+  }
+  return pieces;
 }
 
 }  // namespace
@@ -123,22 +150,34 @@ void LegTable::pack_looked_up_legs(Timestamp now) {
   }
 }
 
-LegSnapshot LegTable::take_snapshot() const {
-  constexpr size_t kPrefetchDistance = 8;
+DeferredBytes LegTable::take_snapshot() const {
   std::vector<const Entry*> entries;
   entries.reserve(legs_.size());
   for (const auto& [id, entry] : legs_) entries.push_back(&entry);
-  LegSnapshot snapshot;
-  snapshot.reserve(entries.size());
-  for (size_t index = 0; index < entries.size(); ++index) {
-    const auto get_entry = [&](size_t distance) {
-      return entries[std::min(index + distance, entries.size() - 1)];
-    };
-    prefetch_entry(*get_entry(kPrefetchDistance), 0);
-    if (Leg* leg = get_entry(kPrefetchDistance / 2)->leg.get()) prefetch_leg<1>(*leg);
-    snapshot.push_back(entries[index]->leg ? pack_leg(*entries[index]->leg) : entries[index]->packed);
+  Snapshot snapshot(entries.size());
+  run_in_parallel((entries.size() + kLegsPerTask - 1) / kLegsPerTask, [&](size_t task_index) {
+    const size_t end = std::min((task_index + 1) * kLegsPerTask, entries.size());
+    for (size_t index = task_index * kLegsPerTask; index < end; ++index) {
+      prefetch_entry(*entries[std::min(index + 2 * kPrefetchDistance, end - 1)], 0);
+      if (Leg* leg = entries[std::min(index + kPrefetchDistance, end - 1)]->leg.get()) prefetch_leg<1>(*leg);
+      const auto& [leg, packed] = *entries[index];
+      snapshot[index].second = leg ? pack_leg(*leg) : packed;
+      snapshot[index].first = snapshot[index].second->get_outline().id;
+    }
+  });
+  return [snapshot = std::move(snapshot)]() mutable { return serialize_snapshot(std::move(snapshot)); };
+}
+
+Leg* LegTable::restore_leg(ArchiveReader& archive) {
+  uint64_t measured_size = 0;
+  archive(measured_size);
+  std::unique_ptr<Leg> leg = PackedLeg::unpack_leg(archive.read_sized_bytes());
+  if (!leg) {
+    archive.set_failed();
+    return nullptr;
   }
-  return snapshot;
+  leg->measured_size = measured_size;
+  return &insert_leg(std::move(leg));
 }
 
 void LegTable::prefetch_call(uint64_t call_id_hash) {

@@ -8,14 +8,12 @@
 #include <memory>
 
 #include "base/table_use.h"
+#include "fragment/archive.h"
 #include "signaling/leg_index.h"
 #include "signaling/leg_limits.h"
 #include "signaling/packed_leg.h"
 
 namespace callcap::signaling {
-
-// All legs at one time. It does not refer to the table, so any thread may use it.
-using LegSnapshot = std::vector<std::shared_ptr<const PackedLeg>>;
 
 // Owns the legs, their indexes and their timers. An idle leg is held as a PackedLeg until it is next used.
 // That has no effect on the content of a leg. A Leg is valid until it is erased, or until a pack function is
@@ -78,7 +76,11 @@ class LegTable {
   void pack_looked_up_legs(Timestamp now);
   // Like pack_idle_leg, but the counted size stays, so the time of the call has no effect on a replay.
   void repack_idle_leg(Leg& leg, Timestamp now);
-  LegSnapshot take_snapshot() const;
+
+  // The bytes have one entry for each leg, in order of id. Only the unpacked legs are copied during the call.
+  DeferredBytes take_snapshot() const;
+  // Inserts the leg of the next such entry. Returns null if `archive` has failed.
+  Leg* restore_leg(ArchiveReader& archive);
 
  private:
   // Has exactly one of the two.

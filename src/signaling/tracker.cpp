@@ -487,7 +487,11 @@ void Tracker::set_selector_filter(SelectorFilter filter) {
 
 std::shared_ptr<const RecordingEvidence> Tracker::get_recording_evidence(
     const LegId& leg, const std::function<Timestamp(const std::string&)>& get_watermark) const {
-  return make_recording_evidence(implementation_->get_state(), leg, get_watermark);
+  const TrackerState& state = implementation_->get_state();
+  // Without rules, no leg needs to be unpacked.
+  const std::optional<LegOutline> outline = state.legs.find_outline(leg);
+  if (!state.selector_filter.needs_confirmation() && !(outline && outline->has_selectors)) return nullptr;
+  return make_recording_evidence(state, leg, get_watermark);
 }
 
 void Tracker::report_isolation() {
@@ -543,18 +547,21 @@ std::vector<std::string> Tracker::get_binding_destinations() const {
 }
 
 Bytes Tracker::save_state() const {
-  Bytes bytes;
-  append_state(bytes);
-  return bytes;
+  const SharedBytes state = take_snapshot()().concatenate_pieces();
+  return {state.get_view().begin(), state.get_view().end()};
 }
 
-void Tracker::append_state(Bytes& output) const {
-  constexpr size_t kTypicalLegSize = 1024;
-  const size_t expected_size = output.size() + implementation_->get_state().legs.size() * kTypicalLegSize;
-  if (output.capacity() < expected_size) reserve_huge_pages(output, 2 * expected_size);
-  ArchiveWriter archive(output);
+DeferredBytes Tracker::take_snapshot() const {
+  Bytes tables;
+  ArchiveWriter archive(tables);
   archive(kStateVersion, *implementation_);
-  implementation_->get_state().save_tables(archive);
+  const TrackerState& state = implementation_->get_state();
+  state.save_tables(archive);
+  return [tables = SharedBytes(std::move(tables)), save_legs = state.legs.take_snapshot()]() mutable {
+    ByteChain pieces = tables;
+    pieces.append_chain(save_legs());
+    return pieces;
+  };
 }
 
 Status Tracker::restore_state(ByteView state) {

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/byte_chain.h"
 #include "base/decryption_failure.h"
 #include "base/recording_selectors.h"
 #include "base/status.h"
@@ -152,8 +153,8 @@ class Tracker {
 
   // The state excludes the options and the topology. restore_state needs a new tracker.
   Bytes save_state() const;
-  // Appends the result of save_state to `output`, without a copy.
-  void append_state(Bytes& output) const;
+  // Does the part of save_state that reads the tracker.
+  DeferredBytes take_snapshot() const;
   Status restore_state(ByteView state);
 
  private:
