@@ -39,12 +39,15 @@ using Snapshot = std::vector<std::pair<LegId, std::shared_ptr<const PackedLeg>>>
 
 ByteChain serialize_snapshot(Snapshot snapshot) {
   std::ranges::sort(snapshot, {}, &Snapshot::value_type::first);
-  const auto get_leg = [&](size_t index) { return snapshot[std::min(index, snapshot.size() - 1)].second.get(); };
+  const auto get_leg = [&](size_t index) {
+    return snapshot[std::min(index, snapshot.size() - 1)].second.get();
+  };
   ByteChain pieces;
   for (size_t start = 0; start < snapshot.size(); start += kLegsPerTask) {
     const size_t end = std::min(start + kLegsPerTask, snapshot.size());
     size_t size = 0;
-    for (size_t index = start; index < end; ++index) size += get_leg(index)->get_bytes().size() + 2 * sizeof(uint64_t);
+    for (size_t index = start; index < end; ++index)
+      size += get_leg(index)->get_bytes().size() + 2 * sizeof(uint64_t);
     Bytes piece;
     reserve_huge_pages(piece, size);
     ByteWriter writer(piece);
