@@ -118,8 +118,10 @@ void SignalingBuffer::insert_packets(const FragmentOptions& options) {
     for (size_t index = 0; index < block.size(); ++index) {
       const Packet& upcoming = block[std::min(index + kPrefetchDistance, block.size() - 1)];
       prefetch_memory(upcoming.frame.data(), upcoming.frame.size());
-      if (upcoming.builder)
-        prefetch_memory(upcoming.builder, sizeof(PayloadBuffer) + sizeof(FragmentBuilder::tracks));
+      if (upcoming.builder) {
+        __builtin_prefetch(&upcoming.builder->payloads);
+        __builtin_prefetch(&upcoming.builder->tracks);
+      }
       const auto& [assigned, frame, builder, first_key] = block[index];
       if (builder) insert_signaling_packet(options, assigned, frame, first_key, *builder);
     }
