@@ -164,6 +164,9 @@ class ArchiveReader {
     read_values(field_count, fields...);
   }
 
+  ByteView read_sized_bytes() { return reader_.read_sized_bytes(); }
+
+  void set_failed() { reader_.set_failed(); }
   bool has_failed() const { return reader_.has_failed(); }
   bool is_at_end() const { return reader_.get_remaining().empty(); }
 

@@ -4,6 +4,8 @@
 #include <optional>
 #include <string_view>
 
+#include "protocol/text.h"
+
 // A SIP scanner that accepts what strict stacks reject. Results point into the input.
 namespace callcap {
 
@@ -17,7 +19,11 @@ struct SipHeader {
   std::string_view value;  // A folded value includes its line breaks.
 
   // `lower_case_name` is the long form, and `compact_name` the one-letter form, if any.
-  bool has_name(std::string_view lower_case_name, char compact_name = 0) const;
+  [[gnu::always_inline]] bool has_name(std::string_view lower_case_name, char compact_name = 0) const {
+    if (name.size() == 1 && compact_name != 0) return text::to_lower(name[0]) == compact_name;
+    return name.size() == lower_case_name.size() &&
+           std::ranges::equal(name, lower_case_name, {}, text::to_lower);
+  }
   bool is_asserted_identity() const {
     return has_name("p-asserted-identity") || has_name("p-preferred-identity") || has_name("remote-party-id");
   }
@@ -44,6 +50,9 @@ struct SipMessage {
   std::string_view to_tag;
   std::string_view top_via;
   std::string_view second_via;
+  std::string_view last_via_header;  // It can have several values.
+  std::string_view branch;           // Of `top_via`.
+  std::string_view route_headers;    // The part of `headers` from the first Record-Route on.
   std::string_view contact;
   std::string_view content_type;
   std::string_view content_disposition;
@@ -63,6 +72,10 @@ struct SipMessage {
 bool starts_with_sip_message(std::string_view input);
 // Removes the first line from `input`, and all further lines before a request line or a status line.
 void skip_to_sip_message(std::string_view& input);
+
+// Returns the rest of the first line that starts with "Call-ID: ", or an empty string. It ignores other
+// spellings.
+std::string_view guess_call_id(std::string_view input);
 
 // Returns nothing unless `input` starts with a SIP message, after any empty lines. The message may be cut
 // off. Without Content-Length, the body extends to the end of `input`.

@@ -120,6 +120,7 @@ struct TrackerState {
   // Reports that signaling of unknown calls exceeded a limit. Whole seconds are reported, each once.
   void add_loss(const TimeRange& range);
 
+  // LegTable::take_snapshot must follow.
   void save_tables(ArchiveWriter& archive) const;
   void restore_tables(ArchiveReader& archive);
 };
