@@ -1,10 +1,9 @@
 #pragma once
 
-#include <deque>
-
-#include "signaling/tracker_output.h"
+#include "base/byte_chain.h"
 #include "slicing/deferred_tracks.h"
 #include "slicing/log_encoder.h"
+#include "slicing/signaling_buffer.h"
 
 namespace callcap {
 
@@ -18,7 +17,8 @@ class SliceCutter {
 
   void add_interface(const CaptureInterface& interface) { options_.interfaces.push_back(interface); }
   void add_slice(LogSlice log);
-  void add_signaling_packet(AssignedPacket assigned, Timestamp now);
+  // `logged_frame` is empty, or an equal frame in the log of the packet's slice.
+  void add_signaling_packet(AssignedPacket assigned, Timestamp now, ByteView logged_frame = {});
   // Applies to the leg's buffered signaling packets.
   void update_identity(const LegIdentity& identity);
   // `packet` is part of a datagram of `stream`, and not older than kAttributionDelay.
@@ -38,20 +38,16 @@ class SliceCutter {
   size_t get_retained_byte_count() const { return deferred_.get_retained_byte_count(); }
 
   void serialize(auto& archive) { archive(deferred_); }
-  // Returns the undecided packets for a checkpoint at `now`, as far as they fit in `byte_limit`.
-  std::vector<SavedTrack> save_packets(Timestamp now, size_t byte_limit) const;
+  // Selects the undecided packets for a checkpoint at `now`, as far as they fit in `byte_limit`. The result
+  // is the archive of their std::vector<SavedTrack>.
+  DeferredBytes save_packets(Timestamp now, size_t byte_limit) const;
   // Call it after the engine was read from an archive, with all its streams.
   void resume_from_checkpoint(Timestamp now, std::span<const StreamId> streams, std::span<SavedTrack> saved);
 
  private:
-  struct IdentityChange {
-    LegIdentity identity;
-    size_t signaling_count = 0;  // The size of BufferedSlice::signaling at the change.
-  };
   struct BufferedSlice {
     LogSlice log;
-    std::deque<AssignedPacket> signaling;
-    absl::flat_hash_map<LegId, IdentityChange> identity_changes;
+    SignalingBuffer signaling;
     std::map<std::pair<StreamId, uint32_t>, FragmentBuilder> ip_fragments;  // By stream and truncated size.
   };
   class Cut;
