@@ -4,4 +4,5 @@ target_link_libraries(callcap_codec_corpus PUBLIC callcap_codec callcap_traffic)
 
 callcap_add_benchmark(block_benchmark SOURCES block_benchmark.cpp DEPENDS callcap_codec_corpus jemalloc)
 callcap_add_benchmark(fit_g711_model SOURCES fit_g711_model.cpp DEPENDS callcap_codec_corpus jemalloc)
+callcap_add_benchmark(fit_text_tables SOURCES fit_text_tables.cpp DEPENDS callcap_codec_corpus)
 callcap_add_benchmark(recording_sizes SOURCES recording_sizes.cpp DEPENDS callcap_codec_corpus)

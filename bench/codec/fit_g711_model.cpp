@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "../benchmark_size.h"
+#include "codec/block.h"
 #include "codec/g711_spectrum.h"
 #include "codec/payload_classifier.h"
 #include "traffic/scenario.h"
@@ -60,7 +61,7 @@ Examples generate_examples() {
       synthesizer.write_g711(voice, 0, noise.law == G711Law::kALaw, stream);
       divide_stream(stream, noise, speech);
     }
-    examples[select_noise_model(noise.law, noise.samples)].push_back(noise);
+    examples[select_noise_model(noise.law, noise.samples, kBlockFormatVersion)].push_back(noise);
     examples[kSpeechModel].push_back(speech);
   }
   return examples;
@@ -78,13 +79,22 @@ double measure_bits_per_sample(const G711Parameters& parameters, std::span<const
 }
 
 void fit_parameters(G711Parameters parameters, std::span<const Example> examples) {
-  std::vector<float*> values = {&parameters.energy_rate,       &parameters.initial_energy,
-                                &parameters.fast_scale_rate,   &parameters.slow_scale_rate,
-                                &parameters.slow_scale_weight, &parameters.initial_scale,
-                                &parameters.min_scale,         &parameters.pitch_step_size};
-  for (float& value : parameters.pitch_scale_weights) values.push_back(&value);
-  for (float& value : parameters.step_sizes) values.push_back(&value);
-  for (float& value : parameters.shape) values.push_back(&value);
+  const std::pair<std::string_view, std::span<float>> fields[] = {
+      {"energy_rate", {&parameters.energy_rate, 1}},
+      {"initial_energy", {&parameters.initial_energy, 1}},
+      {"step_sizes", parameters.step_sizes},
+      {"fast_scale_rate", {&parameters.fast_scale_rate, 1}},
+      {"slow_scale_rate", {&parameters.slow_scale_rate, 1}},
+      {"slow_scale_weight", {&parameters.slow_scale_weight, 1}},
+      {"initial_scale", {&parameters.initial_scale, 1}},
+      {"min_scale", {&parameters.min_scale, 1}},
+      {"shape", parameters.shape},
+      {"pitch_step_size", {&parameters.pitch_step_size, 1}},
+      {"pitch_scale_weights", parameters.pitch_scale_weights},
+      {"recent_step_factors", parameters.recent_step_factors},
+      {"pitch_leak_rate", {&parameters.pitch_leak_rate, 1}},
+      {"pitch_weight_offsets", parameters.pitch_weight_offsets},
+  };
   double best_bits = measure_bits_per_sample(parameters, examples);
   const auto try_factor = [&](float& value, float factor) {
     const float previous = std::exchange(value, value * factor);
@@ -98,24 +108,27 @@ void fit_parameters(G711Parameters parameters, std::span<const Example> examples
   };
   for (const float step :
        {1.5f, 1.5f, 1.2f, 1.2f, 1.1f, 1.1f, 1.1f, 1.03f, 1.1f, 1.03f, 1.03f, 1.01f, 1.03f}) {
-    for (float* value : values) {
-      while (try_factor(*value, step) || try_factor(*value, 1 / step)) {
+    for (const auto& [name, field] : fields) {
+      for (float& value : field) {
+        while (value != 0 && (try_factor(value, step) || try_factor(value, 1 / step))) {
+        }
       }
     }
   }
-  fmt::print(
-      "{:.4f} bits per sample: {:#.3g}f, {:#.3g}f, {{{:#.3g}f}}, {:#.3g}f, {:#.3g}f, {:#.3g}f, {:#.3g}f, "
-      "{:#.3g}f, "
-      "{{{:#.3g}f}}, {:#.3g}f, {{{:#.3g}f}}\n",
-      best_bits, parameters.energy_rate, parameters.initial_energy, fmt::join(parameters.step_sizes, "f, "),
-      parameters.fast_scale_rate, parameters.slow_scale_rate, parameters.slow_scale_weight,
-      parameters.initial_scale, parameters.min_scale, fmt::join(parameters.shape, "f, "),
-      parameters.pitch_step_size, fmt::join(parameters.pitch_scale_weights, "f, "));
+  fmt::print("{:.4f} bits per sample:", best_bits);
+  for (const auto& [name, field] : fields) {
+    if (field[0] != 0)
+      fmt::print(field.size() == 1 ? fmt::runtime(" .{} = {:#.3g}f,") : fmt::runtime(" .{} = {{{:#.3g}f}},"),
+                 name, fmt::join(field, "f, "));
+  }
+  fmt::print("\n");
 }
 
 void fit_models() {
-  for (const auto& [model, examples] : generate_examples())
-    fit_parameters(kAllG711Parameters[model], examples);
+  for (const auto& [model, examples] : generate_examples()) {
+    if (kAllG711Parameters[model].structure.version == kBlockFormatVersion)
+      fit_parameters(kAllG711Parameters[model], examples);
+  }
 }
 
 }  // namespace

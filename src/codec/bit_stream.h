@@ -74,6 +74,9 @@ class BitReader {
   bool has_failed() const { return position_ > input_.size() * 8; }
   void set_failed() { position_ = input_.size() * 8 + 1; }
 
+  // `input` starts with the previous input, and has_failed() is false.
+  void extend_input(ByteView input) { input_ = input; }
+
   // At least 56 bits of the result are valid.
   CALLCAP_ALWAYS_INLINE uint64_t peek_bits() const {
     const size_t offset = position_ / 8;

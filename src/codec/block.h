@@ -8,7 +8,7 @@
 
 namespace callcap {
 
-inline constexpr uint32_t kBlockFormatVersion = 2;
+inline constexpr uint32_t kBlockFormatVersion = 3;
 
 struct BlockOptions {
   uint32_t version = kBlockFormatVersion;  // At least 1.

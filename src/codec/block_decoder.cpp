@@ -37,7 +37,7 @@ std::vector<Fragment> decode_metadata(ByteReader& reader, DecodingBudget& budget
 using SectionOffsets = std::array<size_t, kCopiedIndex + 2>;
 
 // Fills the offsets and sizes of `payloads`.
-std::optional<SectionOffsets> read_payload_table(size_t metadata_size, TableView payloads,
+std::optional<SectionOffsets> read_payload_table(uint32_t version, size_t metadata_size, TableView payloads,
                                                  BitReader& reader) {
   Column sections(payloads.row_count);
   read_difference_column(sections, reader);
@@ -53,6 +53,7 @@ std::optional<SectionOffsets> read_payload_table(size_t metadata_size, TableView
   size_t offset = 0;
   for (size_t section = 0; section <= kCopiedIndex; ++section) {
     if (section == kTextIndex) offset += metadata_size;
+    if (!section_runs[section].empty()) offset += get_carried_size(section, version);
     Column sizes(count_new_indexes(section_runs[section]));
     read_column(sizes, reader);
     const uint32_t* next_size = sizes.data();
@@ -80,6 +81,17 @@ bool read_sections(uint32_t version, const SectionOffsets& offsets, const Buffer
       sections[index] = {reader.read_sized_bytes(), content.get_view().subspan(offsets[index], size)};
   }
   return decode_sections(sections, version);
+}
+
+// Returns `stored_columns` with the rest of the columns, which the decoded sections in `content` carry.
+Bytes join_columns(uint32_t version, ByteView stored_columns, const SectionOffsets& offsets,
+                   ByteView content) {
+  Bytes columns(stored_columns.begin(), stored_columns.end());
+  for (size_t index = 0; index < kSectionCount; ++index) {
+    if (offsets[index] < offsets[index + 1])
+      ByteWriter(columns).write_bytes(content.subspan(offsets[index], get_carried_size(index, version)));
+  }
+  return columns;
 }
 
 void restore_frames(const SectionOffsets& offsets, MutableByteView content, TableView payloads) {
@@ -111,12 +123,13 @@ StatusOr<std::vector<Fragment>> decode_block(ByteView block) {
   }
   DecodingBudget budget(block.size());
   const size_t metadata_size = reader.read_varint<uint32_t>();
-  BitReader columns(reader.read_sized_bytes());
+  const ByteView stored_columns = reader.read_sized_bytes();
+  BitReader columns(stored_columns);
   const size_t payload_count = columns.read_number();
   if (!budget.charge_cost(payload_count * DecodingBudget::kPayloadCost)) return make_error("payload sizes");
   Table<kPayloadColumnCount> payloads(payload_count);
   const std::optional<SectionOffsets> offsets =
-      read_payload_table(metadata_size, payloads.get_view(), columns);
+      read_payload_table(version, metadata_size, payloads.get_view(), columns);
   if (!offsets || !budget.charge_cost(offsets->back())) return make_error("payload sizes");
   const std::optional<Derivations> derivations =
       version >= 2 ? read_derivations(payload_count, budget, columns) : Derivations();
@@ -126,6 +139,8 @@ StatusOr<std::vector<Fragment>> decode_block(ByteView block) {
     return make_error("payload sizes");
   const Buffer content(offsets->back() + ciphertext_size);
   if (!read_sections(version, *offsets, content, reader)) return make_error("sections");
+  const Bytes joined_columns = join_columns(version, stored_columns, *offsets, content.get_view());
+  columns.extend_input(joined_columns);
   if (version >= 2) restore_frames(*offsets, content.get_view(), payloads.get_view());
   if (!derive_payloads(*derivations, (*offsets)[kCopiedIndex], content.get_view(), payloads.get_view()))
     return make_error("derivations");

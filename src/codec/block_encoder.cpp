@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include "codec/block.h"
 #include "codec/block_format.h"
 #include "codec/copy_finder.h"
@@ -7,7 +9,6 @@
 #include "codec/payload_chunks.h"
 #include "codec/payload_decryptor.h"
 #include "codec/scratch_array.h"
-#include "fragment/descriptors.h"
 
 namespace callcap {
 namespace {
@@ -15,23 +16,6 @@ namespace {
 using namespace codec;
 
 constexpr size_t kMaxFramingSize = 64;  // The version and the sizes.
-
-Bytes encode_metadata(std::span<const Fragment> fragments, DecodingBudget& budget) {
-  Bytes metadata;
-  ByteWriter writer(metadata);
-  writer.write_varint(fragments.size());
-  for (const Fragment& fragment : fragments) {
-    write_fragment_descriptor(fragment, writer);
-    writer.write_varint(fragment.tracks.size());
-    budget.charge_cost((1 + fragment.tracks.size()) * DecodingBudget::kTrackOrFragmentCost);
-    for (const Track& track : fragment.tracks) {
-      write_track_descriptor(track, xor_header_with_first_packet(track), writer);
-      writer.write_varint(track.packets.size());
-      budget.charge_cost(track.packets.size() * DecodingBudget::kPacketCost);
-    }
-  }
-  return metadata;
-}
 
 // Consecutive payloads of one section.
 using PayloadRun = std::span<const DistinctPayload>;
@@ -142,14 +126,26 @@ Bytes encode_block(std::span<const Fragment> fragments, const BlockOptions& opti
     budget.charge_cost(derivations->sum_ciphertext_sizes(
         [&](size_t index) { return matches.payloads[index].bytes.size(); }));
   }
+  const size_t table_size = columns.get_bytes().size();
   write_tracks(fragments, matches, columns);
+  std::array<size_t, kSectionCount> carried_sizes{};
+  for (size_t index = 0; index < kSectionCount; ++index)
+    carried_sizes[index] = section_runs[index].empty() ? 0 : get_carried_size(index, options.version);
+  // The decoder reads the table before the sections, so they may carry no part of it.
+  const size_t carried_size = std::reduce(carried_sizes.begin(), carried_sizes.end());
+  while (columns.get_bytes().size() < table_size + carried_size) columns.write_bits(0, 8);
+  const ByteView stored_columns = columns.get_bytes().first(columns.get_bytes().size() - carried_size);
+  ByteReader carried_columns(columns.get_bytes().last(carried_size));
 
-  budget.charge_cost(matches.payloads.size() * DecodingBudget::kPayloadCost + sum_sizes(matches.payloads));
-  const Bytes metadata = encode_metadata(fragments, budget);
+  budget.charge_cost(matches.payloads.size() * DecodingBudget::kPayloadCost + sum_sizes(matches.payloads) +
+                     carried_size);
+  budget.charge_cost((fragments.size() + matches.tracks.size()) * DecodingBudget::kTrackOrFragmentCost +
+                     count_observations(fragments) * DecodingBudget::kPacketCost);
+  const Bytes metadata = encode_metadata(fragments);
   std::array<Bytes, kSectionCount> sections;
   size_t max_size = kMaxFramingSize + columns.get_bytes().size();
   for (size_t index = 0; index < kSectionCount; ++index) {
-    const ByteView prefix = index == kTextIndex ? metadata : ByteView();
+    const ByteView prefix = index == kTextIndex ? metadata : carried_columns.read_bytes(carried_sizes[index]);
     sections[index] =
         encode_payloads(static_cast<Section>(index), prefix, section_runs[index], options.version);
     max_size += sections[index].size();
@@ -160,7 +156,7 @@ Bytes encode_block(std::span<const Fragment> fragments, const BlockOptions& opti
   ByteWriter writer(block);
   writer.write_fixed(static_cast<uint8_t>(options.version));
   writer.write_varint(metadata.size());
-  writer.write_sized_bytes(columns.get_bytes());
+  writer.write_sized_bytes(stored_columns);
   for (const Bytes& section : sections) {
     if (!section.empty()) writer.write_sized_bytes(section);
   }

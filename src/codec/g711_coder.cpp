@@ -1,7 +1,9 @@
 #include "codec/g711_coder.h"
 
 #include <algorithm>
+#include <deque>
 
+#include "codec/g711_filters.h"
 #include "codec/g711_lanes.h"
 #include "codec/g711_ranks.h"
 #include "codec/g711_unused_codes.h"
@@ -26,13 +28,16 @@ Bytes G711Coder::encode_samples(G711Law law, ByteView samples) const {
     const ScratchArray<uint8_t> ranks(lane_size * kLaneCount);
     convert_codes_to_ranks(law, &samples[kLaneSeedSize], ranks.get_view());
     const bool has_unused_codes = parameters_.structure.has_unused_codes();
+    Bytes encoded;
+    LaneFilters filters;
+    if (parameters_.structure.has_stored_filters())
+      filters = append_fitted_filters(law, ranks.get_view(), encoded);
     const LaneModel model{parameters_, law,
-                          has_unused_codes ? find_unused_codes(ranks.get_view()) : UnusedCodes{}};
+                          has_unused_codes ? find_unused_codes(ranks.get_view()) : UnusedCodes{}, &filters};
     const ScratchArray<uint16_t> buffer(ranks.get_view().size() + kStatesSize / sizeof(uint16_t));
     const ByteView words = kernels_.encode_lanes(model, ranks.get_view(), samples.data(), buffer.data());
-    Bytes encoded;
-    encoded.reserve(words.size() + kTrailerCapacity);
-    encoded.assign(words.begin(), words.end());
+    encoded.reserve(encoded.size() + words.size() + kTrailerCapacity);
+    encoded.insert(encoded.end(), words.begin(), words.end());
     if (has_unused_codes) append_unused_codes(model.unused_codes, encoded);
     const ByteView remainder = samples.last(samples.size() % kLaneCount);
     encoded.insert(encoded.end(), remainder.begin(), remainder.end());
@@ -45,6 +50,7 @@ bool G711Coder::decode_inputs(std::span<const Decoding> inputs) {
   constexpr size_t kPaddingSize = 2 * kLaneCount;
   std::vector<LaneDecoding> lane_inputs;
   std::vector<Buffer> buffers;
+  std::deque<LaneFilters> filters;
   for (const auto& [coder, law, encoded, samples] : inputs) {
     if (encoded.size() == samples.size()) {
       std::copy(encoded.begin(), encoded.end(), samples.data());
@@ -57,13 +63,14 @@ bool G711Coder::decode_inputs(std::span<const Decoding> inputs) {
     const std::optional<UnusedCodes> unused_codes =
         coder->parameters_.structure.has_unused_codes() ? pop_unused_codes(words) : UnusedCodes{};
     if (!unused_codes) return false;
-    const size_t encoded_size = words.size();
+    const bool has_filters = coder->parameters_.structure.has_stored_filters();
+    if (has_filters && !take_filters(words, filters.emplace_back())) return false;
     const size_t rank_count = get_lane_size(samples.size()) * kLaneCount;
-    const MutableByteView buffer = buffers.emplace_back(rank_count + kPaddingSize + encoded_size).get_view();
-    std::copy_n(encoded.data(), encoded_size, std::fill_n(&buffer[rank_count], kPaddingSize, 0));
-    lane_inputs.push_back({{coder->parameters_, law, *unused_codes},
+    const MutableByteView buffer = buffers.emplace_back(rank_count + kPaddingSize + words.size()).get_view();
+    std::ranges::copy(words, std::fill_n(&buffer[rank_count], kPaddingSize, 0));
+    lane_inputs.push_back({{coder->parameters_, law, *unused_codes, has_filters ? &filters.back() : nullptr},
                            &coder->quantiles_,
-                           buffer.last(encoded_size),
+                           buffer.last(words.size()),
                            buffer.first(rank_count),
                            samples.data()});
   }

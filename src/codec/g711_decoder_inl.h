@@ -67,7 +67,9 @@ class RowDecoder {
     std::memcpy(states, input.encoded.last(kStatesSize).data(), kStatesSize);
 #pragma unroll kGroupUnrollCount
     for (size_t index = 0; index < kGroupCount; ++index) {
-      groups_[index].predictor.reset_state(input.model.parameters);
+      groups_[index].predictor.reset_state(input.model, [&](const float* values) CALLCAP_INLINE_LAMBDA {
+        return hn::Reverse(kFloats, hn::LoadU(kFloats, values + get_first_lane(index)));
+      });
       groups_[index].residual_model.reset_state(input.model.parameters, &histories[index]);
       groups_[index].quantizer.reset_state(
           input.model.law, hn::Reverse(kInts, load_unused_codes(input.model, get_first_lane(index))));
@@ -172,7 +174,7 @@ class RowDecoder {
       group.predictor.add_sample(input_.model.parameters, row_, group.amplitude);
       group.residual_model.add_sample(input_.model.parameters, row_, group.rank, residual,
                                       group.amplitude - group.prediction);
-      group.residual_model.update_history(row_ + 1);
+      group.residual_model.update_history(input_.model.parameters, row_ + 1);
     }
     ++row_;
   }
@@ -245,7 +247,7 @@ HWY_NOINLINE bool finish_decoding(RowDecoder<kStructure> argument) {
 // Each row depends on the one before it, so one section alone leaves most execution units idle.
 template <G711Structure kNoise>
 HWY_NOINLINE bool decode_interleaved(const LaneDecoding& noise_input, const LaneDecoding& speech_input) {
-  constexpr G711Structure kSpeech = kNoise.is_fused ? kSpeechStructure : kVersion1SpeechStructure;
+  constexpr G711Structure kSpeech = kSpeechStructures[kNoise.version - 1];
   typename RowDecoder<kNoise>::Histories noise_histories;
   typename RowDecoder<kSpeech>::Histories speech_histories;
   RowDecoder<kNoise> noise(noise_input, noise_histories);
@@ -271,7 +273,7 @@ template <G711Structure kStructure>
 size_t decode_leading_inputs(std::span<const LaneDecoding> inputs) {
   if constexpr (!kStructure.is_speech) {
     const G711Structure next = inputs.size() > 1 ? inputs[1].model.parameters.structure : kStructure;
-    if (next.is_speech && next.is_fused == kStructure.is_fused)
+    if (next.is_speech && next.version == kStructure.version)
       return decode_interleaved<kStructure>(inputs[0], inputs[1]) ? 2 : 0;
   }
   typename RowDecoder<kStructure>::Histories histories;

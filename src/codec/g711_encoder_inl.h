@@ -10,8 +10,6 @@
 #include "codec/g711_model_inl.h"
 #include "codec/scratch_array.h"
 
-#define CALLCAP_INLINE_LAMBDA HWY_ATTR __attribute__((always_inline))
-
 HWY_BEFORE_NAMESPACE();
 namespace callcap::codec::HWY_NAMESPACE {
 
@@ -64,7 +62,9 @@ HWY_NOINLINE void compute_deviations(const LaneModel& model, ByteView ranks, siz
   quantizer.reset_state(model.law,
                         kHasUnusedCodes ? load_unused_codes(model, group * kWidth) : hn::Zero(kInts));
   Predictor<kStructure> predictor;
-  predictor.reset_state(parameters);
+  predictor.reset_state(model, [&](const float* values) CALLCAP_INLINE_LAMBDA {
+    return hn::LoadU(kFloats, values + group * kWidth);
+  });
   typename ResidualModel<kStructure>::History history;
   ResidualModel<kStructure> residual_model;
   residual_model.reset_state(parameters, &history);
@@ -108,7 +108,7 @@ HWY_NOINLINE void compute_deviations(const LaneModel& model, ByteView ranks, siz
         finish_row(2 * pair + offset);
       }
     }
-    residual_model.update_history(2 * pair);
+    residual_model.update_history(parameters, 2 * pair);
   }
   if (row_count % 2 != 0) finish_row(row_count - 1);
 }

@@ -23,9 +23,13 @@ inline constexpr auto kLowerBitCounts = [] {
 // Calls the template `visitor` with `structure` as its template argument.
 template <typename Visitor>
 auto visit_structure(G711Structure structure, Visitor visitor) {
+  if (structure == kWhiteNoiseStructure) return visitor.template operator()<kWhiteNoiseStructure>();
   if (structure == kNoiseStructure) return visitor.template operator()<kNoiseStructure>();
-  if (structure == kResonantNoiseStructure) return visitor.template operator()<kResonantNoiseStructure>();
   if (structure == kSpeechStructure) return visitor.template operator()<kSpeechStructure>();
+  if (structure == kVersion2NoiseStructure) return visitor.template operator()<kVersion2NoiseStructure>();
+  if (structure == kVersion2ResonantNoiseStructure)
+    return visitor.template operator()<kVersion2ResonantNoiseStructure>();
+  if (structure == kVersion2SpeechStructure) return visitor.template operator()<kVersion2SpeechStructure>();
   if (structure == kVersion1NoiseStructure) return visitor.template operator()<kVersion1NoiseStructure>();
   return visitor.template operator()<kVersion1SpeechStructure>();
 }
@@ -35,10 +39,14 @@ using UnusedCodes = std::array<uint32_t, kLaneCount>;
 inline constexpr uint32_t kUnusedMagnitudeMask = (1u << 30) - 1;
 inline constexpr uint32_t kUnusedNegativeZero = 1u << 31;
 
+// The coefficients of each lane's linear predictor, by lag minus one and by lane.
+using LaneFilters = std::array<std::array<float, kLaneCount>, kNoiseStructure.order>;
+
 struct LaneModel {
   G711Parameters parameters;
   G711Law law = G711Law::kMuLaw;
   UnusedCodes unused_codes{};
+  const LaneFilters* filters = nullptr;  // If the structure has stored filters.
 };
 
 // The arguments and the result of encode_lanes, for the opposite direction.

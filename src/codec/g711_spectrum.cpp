@@ -10,12 +10,12 @@ namespace {
 
 constexpr size_t kExcerptCount = 4;
 constexpr int kExcerptSize = 512;
-constexpr int kShortOrder = kNoiseStructure.order;
-constexpr int kLongOrder = kResonantNoiseStructure.order;
-// Limits on ErrorRatios. A higher kMaxResonantRatio saves disk and costs CPU time: see
-// journal/g711-models.md.
-constexpr double kMaxResonantRatio = 0.8;
-constexpr double kMinWhiteRatio = 0.93;
+constexpr int kShortOrder = kVersion2NoiseStructure.order;
+constexpr int kLongOrder = kVersion2ResonantNoiseStructure.order;
+// Limits on ErrorRatios.
+constexpr double kMinWhiteRatio = 0.95;
+constexpr double kVersion2MaxResonantRatio = 0.8;
+constexpr double kVersion2MinWhiteRatio = 0.93;
 
 using Autocorrelation = std::array<int32_t, kLongOrder + 1>;
 
@@ -59,16 +59,19 @@ void accumulate_error_ratios(const Autocorrelation& sums, ErrorRatios& ratios) {
 
 }  // namespace
 
-G711Model select_noise_model(G711Law law, ByteView codes) {
-  if (codes.size() < kExcerptSize) return kNoiseModel;
+G711Model select_noise_model(G711Law law, ByteView codes, uint32_t version) {
+  if (codes.size() < kExcerptSize) return kVersion2NoiseModel;
   ErrorRatios products;
   for (size_t index = 0; index < kExcerptCount; ++index) {
     const size_t offset = (codes.size() - kExcerptSize) * (2 * index + 1) / (2 * kExcerptCount);
     accumulate_error_ratios(compute_autocorrelation(&codes[offset], get_magnitude_mask(law)), products);
   }
   static_assert(kExcerptCount == 4, "The geometric means are fourth roots");
-  if (std::sqrt(std::sqrt(products.last_stages)) < kMaxResonantRatio) return kResonantNoiseModel;
-  return std::sqrt(std::sqrt(products.first_stages)) < kMinWhiteRatio ? kNoiseModel : kWhiteNoiseModel;
+  const double first_ratio = std::sqrt(std::sqrt(products.first_stages));
+  const double last_ratio = std::sqrt(std::sqrt(products.last_stages));
+  if (version >= 3) return first_ratio * last_ratio < kMinWhiteRatio ? kNoiseModel : kWhiteNoiseModel;
+  if (last_ratio < kVersion2MaxResonantRatio) return kVersion2ResonantNoiseModel;
+  return first_ratio < kVersion2MinWhiteRatio ? kVersion2NoiseModel : kVersion2WhiteNoiseModel;
 }
 
 }  // namespace callcap::codec

@@ -12,6 +12,8 @@
 #include "codec/g711_lanes.h"
 #include "codec/simd.h"
 
+#define CALLCAP_INLINE_LAMBDA HWY_ATTR __attribute__((always_inline))
+
 HWY_BEFORE_NAMESPACE();
 namespace callcap::codec::HWY_NAMESPACE {
 
@@ -79,7 +81,7 @@ HWY_NOINLINE inline Floats fuse_multiply_add(Floats left, Floats right, Floats a
 // Returns left * right + addend, with one rounding if the model is fused and two otherwise.
 template <G711Structure kStructure>
 HWY_INLINE Floats multiply_add(Floats left, Floats right, Floats addend) {
-  return kStructure.is_fused ? fuse_multiply_add(left, right, addend) : left * right + addend;
+  return kStructure.is_fused() ? fuse_multiply_add(left, right, addend) : left * right + addend;
 }
 
 }  // namespace callcap::codec::HWY_NAMESPACE

@@ -31,16 +31,36 @@ bool is_compressible(ByteView content) {
   return equal_pair_count * 223 > sample_size * (sample_size - 1) / 2;
 }
 
-Bytes compress_with_zstd(Section section, ByteView content) {
-  static const ZstdHandle<ZSTD_CDict> dictionary(
-      ZSTD_createCDict(kTextDictionary.data(), kTextDictionary.size(), kTextLevel), ZSTD_freeCDict);
+struct TextDictionary {
+  explicit TextDictionary(const std::string& bytes)
+      : compression(ZSTD_createCDict(bytes.data(), bytes.size(), kTextLevel), ZSTD_freeCDict),
+        decompression(ZSTD_createDDict(bytes.data(), bytes.size()), ZSTD_freeDDict) {}
+
+  ZstdHandle<ZSTD_CDict> compression;
+  ZstdHandle<ZSTD_DDict> decompression;
+};
+
+const TextDictionary& get_text_dictionary(TextDictionaryId id) {
+  static const std::array dictionaries = {TextDictionary(make_text_dictionary(kVersion1DictionaryId)),
+                                          TextDictionary(make_text_dictionary(kMediaDictionaryId)),
+                                          TextDictionary(make_text_dictionary(kSignalingDictionaryId))};
+  return dictionaries[id];
+}
+
+const ZSTD_CDict* select_compression_dictionary(ByteView content, uint32_t version) {
+  return get_text_dictionary(version >= 3 ? select_text_dictionary(content) : kVersion1DictionaryId)
+      .compression.get();
+}
+
+Bytes compress_with_zstd(Section section, ByteView content, uint32_t version) {
   thread_local const ZstdHandle<ZSTD_CCtx> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
   const Buffer output(ZSTD_compressBound(content.size()));
-  const size_t size = section == Section::kText
-                          ? ZSTD_compress_usingCDict(context.get(), output.data(), output.size(),
-                                                     content.data(), content.size(), dictionary.get())
-                          : ZSTD_compressCCtx(context.get(), output.data(), output.size(), content.data(),
-                                              content.size(), kOpaqueLevel);
+  const size_t size =
+      section == Section::kText
+          ? ZSTD_compress_usingCDict(context.get(), output.data(), output.size(), content.data(),
+                                     content.size(), select_compression_dictionary(content, version))
+          : ZSTD_compressCCtx(context.get(), output.data(), output.size(), content.data(), content.size(),
+                              kOpaqueLevel);
   CALLCAP_CHECK(!ZSTD_isError(size));
   const ByteView result = size < content.size() ? ByteView(output.data(), size) : content;
   return {result.begin(), result.end()};
@@ -48,12 +68,12 @@ Bytes compress_with_zstd(Section section, ByteView content) {
 
 bool decompress_with_zstd(ByteView encoded, MutableByteView content) {
   thread_local const ZstdHandle<ZSTD_DCtx> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
-  return ZSTD_decompress_usingDict(context.get(), content.data(), content.size(), encoded.data(),
-                                   encoded.size(), kTextDictionary.data(),
-                                   kTextDictionary.size()) == content.size();
+  const unsigned id = ZSTD_getDictID_fromFrame(encoded.data(), encoded.size());
+  if (id > kSignalingDictionaryId) return false;
+  return ZSTD_decompress_usingDDict(
+             context.get(), content.data(), content.size(), encoded.data(), encoded.size(),
+             get_text_dictionary(static_cast<TextDictionaryId>(id)).decompression.get()) == content.size();
 }
-
-bool is_g711(Section section) { return section != Section::kText && section != Section::kOpaque; }
 
 G711Law get_law(Section section) {
   return section == Section::kMuLawNoise || section == Section::kMuLawSpeech ? G711Law::kMuLaw
@@ -75,7 +95,8 @@ G711Model get_version1_model(Section section) {
 G711Model select_model(Section section, ByteView content, uint32_t version) {
   static const bool has_fused_multiply_add = list_supported_kernels().front()->has_fused_multiply_add;
   if (version == 1 || !has_fused_multiply_add) return get_version1_model(section);
-  return is_noise(section) ? select_noise_model(get_law(section), content) : kSpeechModel;
+  if (is_noise(section)) return select_noise_model(get_law(section), content, version);
+  return version == 2 ? kVersion2SpeechModel : kSpeechModel;
 }
 
 Bytes encode_g711_section(Section section, ByteView content, uint32_t version) {
@@ -101,7 +122,8 @@ std::optional<G711Coder::Decoding> parse_g711_section(Section section, SectionDe
 
 Bytes encode_section(Section section, ByteView content, uint32_t version) {
   if (is_g711(section)) return encode_g711_section(section, content, version);
-  if (section == Section::kText || is_compressible(content)) return compress_with_zstd(section, content);
+  if (section == Section::kText || is_compressible(content))
+    return compress_with_zstd(section, content, version);
   return {content.begin(), content.end()};
 }
 

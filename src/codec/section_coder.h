@@ -17,6 +17,8 @@ enum class Section : uint8_t {
 };
 inline constexpr size_t kSectionCount = 6;
 
+inline bool is_g711(Section section) { return section != Section::kText && section != Section::kOpaque; }
+
 // `version` is that of the block format. The result is never longer than `content`. Thread-safe.
 Bytes encode_section(Section section, ByteView content, uint32_t version);
 

@@ -40,6 +40,7 @@ TEXT_PROGRAMS = {
         [14, "--calls-per-node=2", "--failure-seconds=70"],
         [r" total +([\d.]+)", r" total +[\d.]+ +([\d.]+)", r"index_sealed_calls_total +(\d+)"]),
     "fit_g711_model": ([], [r"(?m)^([0-7]\.\d+) bits per sample"]),
+    "fit_text_tables": ([RECORDING], [r"(\d+) examples"]),
     "recording_sizes": ([RECORDING], [r"(\d+) bytes"]),
     "hook_benchmark": ([], [r"(\d+) frames per method"]),
 }

@@ -158,12 +158,23 @@ TEST(BlockTest, RejectsEveryTruncationAndAnUnknownVersion) {
     EXPECT_TRUE(absl::IsDataLoss(decode_block(ByteView(block).first(size)).status())) << size;
   }
   block[0] = 9;
-  EXPECT_EQ(get_message(decode_block(block).status()), "block has format version 9, expected 1 to 2");
+  EXPECT_EQ(get_message(decode_block(block).status()), "block has format version 9, expected 1 to 3");
 }
 
 TEST(BlockTest, DecodesTheCommittedVersion1Block) {
   const std::string block = read_text_file("tests/data/block_v1.bin").value();
   EXPECT_TRUE(have_same_content(decode_block(as_bytes(block)).value(), make_call_with_every_section()));
+}
+
+TEST(BlockTest, RoundTripsColumnsThatAreShorterThanWhatTheSectionsCarry) {
+  for (size_t packet_count = 1; packet_count <= 4; ++packet_count) {
+    std::vector<Fragment> fragments;
+    for (const SampleAudio audio : {SampleAudio::kMuLaw, SampleAudio::kALaw}) {
+      fragments.push_back(make_sample_call(audio, packet_count)[0]);
+      fragments.back().tracks.resize(1);
+    }
+    expect_round_trip(fragments);
+  }
 }
 
 TEST(BlockTest, EncodesVersion1AsTheCommittedBlock) {

@@ -109,12 +109,25 @@ TEST(DerivationTest, RtpengineCallsTakeLittleMoreThanAnUnchangedCall) {
     EXPECT_LE(measure_relay_mode(mode), 0.7 * unchanged_size) << mode;
 }
 
-TEST(DerivationTest, DecodesTheCommittedVersion2Block) {
-  std::vector<Fragment> expected;
+std::vector<Fragment> load_committed_fragments() {
+  std::vector<Fragment> fragments;
   for (const char* mode : {"srtp_law_conversion", "ptime_30", "aes_gcm"})
-    expected.push_back(load_relay_mode(mode).groups[0][0]);
-  const std::string block = read_text_file("tests/data/block_v2.bin").value();
-  EXPECT_TRUE(have_same_content(decode_block(as_bytes(block)).value(), expected));
+    fragments.push_back(load_relay_mode(mode).groups[0][0]);
+  return fragments;
+}
+
+TEST(DerivationTest, DecodesTheCommittedBlocksOfVersions2And3) {
+  for (const char* path : {"tests/data/block_v2.bin", "tests/data/block_v3.bin"}) {
+    const std::string block = read_text_file(path).value();
+    EXPECT_TRUE(have_same_content(decode_block(as_bytes(block)).value(), load_committed_fragments())) << path;
+  }
+}
+
+// Release 0.4.0 must read what is written during an upgrade.
+TEST(DerivationTest, EncodesVersion2AsTheCommittedBlock) {
+  const std::vector<Fragment> fragments = load_committed_fragments();
+  const Bytes block = encode_block(fragments, {2, SrtpKeyCache().collect_keys(0, fragments)});
+  EXPECT_TRUE(as_text(block) == read_text_file("tests/data/block_v2.bin").value());
 }
 
 // The laws of the input and the output, the output's payload size, and which of the two are encrypted.

@@ -3,7 +3,9 @@
 #include <gtest/gtest.h>
 
 #include "base/hash.h"
-#include "codec/g711_lanes.h"
+#include "codec/column_coder.h"
+#include "codec/g711_filters.h"
+#include "fragment/byte_stream.h"
 #include "unit/codec/sample_call.h"
 
 namespace callcap::codec {
@@ -67,7 +69,8 @@ TEST(G711CoderTest, EveryModelKeepsItsFormat) {
   }
   EXPECT_EQ(hashes,
             (std::vector<uint64_t>{8025009739456403298u, 16684479850013396848u, 12823881297202339020u,
-                                   8978720627390076059u, 12695740121287760541u, 17293510118840906415u}));
+                                   8978720627390076059u, 12695740121287760541u, 17293510118840906415u,
+                                   795528058500627089u, 1484538441664246532u, 15859749196600444585u}));
 }
 
 TEST(G711CoderTest, StoresRandomBytesUnchanged) {
@@ -78,11 +81,53 @@ TEST(G711CoderTest, StoresRandomBytesUnchanged) {
 
 TEST(G711CoderTest, RejectsRandomInput) {
   std::mt19937 random(3);
-  const G711Coder coder(kSpeechParameters);
   Bytes samples(2000);
-  for (size_t size = 0; size < 400; ++size) {
-    EXPECT_FALSE(coder.decode_samples(G711Law::kMuLaw, make_random_bytes(size, random), samples));
+  for (const G711Parameters& parameters : kAllG711Parameters) {
+    const G711Coder coder(parameters);
+    for (size_t size = 0; size < 400; ++size)
+      EXPECT_FALSE(coder.decode_samples(G711Law::kMuLaw, make_random_bytes(size, random), samples));
   }
+}
+
+// The filter of a constant or alternating signal is at the limit of stability.
+TEST(G711CoderTest, StoresFiltersForDegenerateSignals) {
+  const G711Coder coder(kNoiseParameters);
+  for (const G711Law law : {G711Law::kMuLaw, G711Law::kALaw}) {
+    for (int code = 0; code < 256; ++code) {
+      for (const int toggled_bits : {0, 0x80}) {
+        Bytes samples(8000);
+        for (size_t index = 0; index < samples.size(); ++index)
+          samples[index] = code ^ index % 2 * toggled_bits;
+        const Bytes encoded = coder.encode_samples(law, samples);
+        Bytes decoded(samples.size());
+        ASSERT_TRUE(coder.decode_samples(law, encoded, decoded) && decoded == samples) << code;
+        EXPECT_LT(encoded.size(), samples.size() / 4) << code;
+      }
+    }
+  }
+}
+
+TEST(G711CoderTest, RejectsMalformedFilters) {
+  const auto is_accepted = [](std::initializer_list<uint32_t> lane_counts, uint32_t order, int32_t code) {
+    BitWriter writer;
+    for (const uint32_t lane_count : lane_counts) {
+      writer.write_bits(lane_count - 1, 4);
+      writer.write_bits(order, 5);
+      write_column(std::vector<uint32_t>(order, code), writer);
+    }
+    Bytes encoded;
+    ByteWriter(encoded).write_sized_bytes(writer.get_bytes());
+    ByteView remaining = encoded;
+    LaneFilters filters;
+    return take_filters(remaining, filters) && remaining.empty();
+  };
+  EXPECT_TRUE(is_accepted({7, 9}, 16, 64));
+  EXPECT_TRUE(is_accepted({16}, 1, -64));
+  EXPECT_FALSE(is_accepted({7, 10}, 16, 64));
+  EXPECT_FALSE(is_accepted({7}, 16, 64));
+  EXPECT_FALSE(is_accepted({16}, 17, 64));
+  EXPECT_FALSE(is_accepted({16}, 16, 65));
+  EXPECT_FALSE(is_accepted({16}, 16, -65));
 }
 
 }  // namespace

@@ -5,7 +5,9 @@
 #include <numbers>
 #include <random>
 
+#include "base/hash.h"
 #include "codec/block.h"
+#include "codec/text_dictionary.h"
 #include "traffic/g711.h"
 
 namespace callcap::codec {
@@ -79,6 +81,38 @@ TEST(SectionCoderTest, CodesWhiteNoiseNearItsEntropyWhicheverCodesAreUnused) {
     EXPECT_LT(measure_bits_per_sample(Section::kMuLawNoise, codes + converted),
               (compute_entropy(codes) + compute_entropy(converted)) / 2 + 0.15);
   }
+}
+
+// Each stream has a resonance that a predictor of order 8 cannot reach.
+TEST(SectionCoderTest, CodesStreamsOfColouredNoiseNearTheEntropyOfTheirExcitation) {
+  std::string codes;
+  for (const auto& [lag, gain] : {std::pair(11, 0.8f), std::pair(15, -0.7f)}) {
+    Signal signal = make_noise(30);
+    for (size_t index = lag; index < signal.size(); ++index) signal[index] += gain * signal[index - lag];
+    for (size_t index = 1; index < signal.size(); ++index) signal[index] += 0.5f * signal[index - 1];
+    codes += quantize_signal(signal, /*is_a_law=*/true);
+  }
+  const double entropy = compute_entropy(quantize_signal(make_noise(30), /*is_a_law=*/true));
+  EXPECT_LT(measure_bits_per_sample(Section::kALawNoise, codes), entropy + 0.15);
+  EXPECT_GT(measure_bits_per_sample(Section::kALawNoise, codes, 2), entropy + 0.5);
+}
+
+// A different hash means that stored blocks may no longer decode.
+TEST(SectionCoderTest, EveryTextDictionaryKeepsItsFormat) {
+  EXPECT_EQ(hash_text(make_text_dictionary(kVersion1DictionaryId)), 1523314119781633464u);
+  EXPECT_EQ(hash_text(make_text_dictionary(kMediaDictionaryId)), 11169676299654364750u);
+  EXPECT_EQ(hash_text(make_text_dictionary(kSignalingDictionaryId)), 15335542195414737766u);
+}
+
+TEST(SectionCoderTest, RejectsAnUnknownTextDictionary) {
+  constexpr size_t kDictionaryIdOffset = 5;
+  Bytes content(100);
+  Bytes encoded = encode_section(Section::kText, content, kBlockFormatVersion);
+  ASSERT_EQ(encoded[kDictionaryIdOffset], kMediaDictionaryId);
+  encoded[kDictionaryIdOffset] = kSignalingDictionaryId + 1;
+  std::array<SectionDecoding, kSectionCount> sections;
+  sections[static_cast<size_t>(Section::kText)] = {encoded, content};
+  EXPECT_FALSE(decode_sections(sections, kBlockFormatVersion));
 }
 
 TEST(SectionCoderTest, PredictsThePitchPulsesOfLowAndHighVoices) {
