@@ -7,6 +7,7 @@ import secrets
 from pathlib import Path
 
 from bench.system.callcap_run import DEFAULT_INDEX_NODE_COUNT, RunOptions, measure_callcap
+from bench.system.fleet_disk import format_fleet_disk
 from bench.system.measurement import Measurement, create_interfaces, measure_uncaptured_generator
 from bench.system.peer_runs import (
     build_pcapsipdump_command,
@@ -34,6 +35,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--sample", type=int, default=0, help="number of calls to check; default: all")
     parser.add_argument("--clients", type=int, default=min(8, CORE_COUNT), help="concurrent fetch clients")
     parser.add_argument("--seed", type=int, default=secrets.randbelow(10**9), help="default: a new one")
+    parser.add_argument("--fleet-disk", action="store_true", help="wait for the index's size, with index_bytes")
     parser.add_argument("--no-tcpdump", action="store_true", help="skip the tcpdump baseline")
     parser.add_argument("--pcapsipdump", type=Path, metavar="BINARY", help="also measure pcapsipdump")
     parser.add_argument("--voipmonitor", type=Path, metavar="BINARY", help="also measure VoIPmonitor")
@@ -105,6 +107,7 @@ def print_callcap_details(result: JsonObject) -> None:
         + f" (not counted) on {result['node_count']} nodes",
         "Per wire byte": f"{result['sent_bytes_per_wire_byte']:.2f} bytes sent between nodes, "
         f"{result['written_bytes_per_wire_byte']:.2f} written to disk",
+        "Fleet disk": format_fleet_disk(result),
         "Check": f"{check['exact_call_count']:,} of {check['call_count']:,} calls exact, "
         f"{check['gap_share']:.4%} of observations in gaps",
         "Generator": f"at most {generator['max_lateness_ms']:,.0f} ms late",
@@ -125,7 +128,7 @@ def main() -> None:
     print(f"{load}, {arguments.mix} mix, seed {arguments.seed}", flush=True)
     report_progress("Capturing the traffic with callcap")
     options = RunOptions(
-        arguments.node_option, arguments.index_nodes, arguments.clients, arguments.sample, arguments.combined
+        arguments.node_option, arguments.index_nodes, arguments.clients, arguments.sample, arguments.combined, arguments.fleet_disk
     )
     measurements = [measure_callcap(scenario, options)]
     if not arguments.no_tcpdump:

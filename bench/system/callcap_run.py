@@ -8,6 +8,7 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+from bench.system.fleet_disk import measure_data_bytes, measure_index_bytes_per_call
 from bench.system.measurement import Measurement, measure_disk_bytes, measure_steady_state
 from tools.harness.cluster import Cluster, JsonObject, add_dedicated_nodes, add_service_nodes, start_cluster
 from tools.harness.processes import HarnessError, get_cpu_seconds
@@ -31,6 +32,7 @@ class RunOptions:
     client_count: int
     sample_size: int  # 0 checks every call.
     is_combined: bool = False
+    measures_fleet_disk: bool = False
 
 
 @contextlib.contextmanager
@@ -127,9 +129,14 @@ def measure_callcap(scenario: JsonObject, options: RunOptions) -> Measurement:
             "hook_seconds_by_process": hook_seconds,
             "disk_bytes": disk_bytes,
             "index_journal_bytes": index_journal_bytes,  # Included in disk_bytes["index"].
+            "data_chunk_bytes": measure_data_bytes(node.data_directory for node in cluster.nodes.values()),
             "busiest_nodes": busiest_nodes,
             "check": playback.check_calls("--sample", options.sample_size, client_count=options.client_count),
         }
+        if options.measures_fleet_disk:
+            report_progress("Waiting until the index has flushed all calls")
+            details["all_call_count"] = call_count = len(list_calls(playback.scenario))
+            details["index_bytes_per_call"] = measure_index_bytes_per_call(cluster, call_count)
     retained_bytes = sum(disk_bytes[name] for name in RETAINED_DIRECTORIES)
     kernel_seconds, process_seconds = sum(hook_seconds.values()), sum(cpu_seconds.values())
     return Measurement(

@@ -1,4 +1,4 @@
-"""Runs the system benchmark on both traffic mixes concurrently, and prints a short summary of each.
+"""Runs the system benchmark on the three traffic mixes concurrently, and prints a short summary of each.
 
 All arguments are passed to `python3 -m bench.system`.
 """
@@ -9,11 +9,12 @@ import sys
 import tempfile
 from pathlib import Path
 
+from bench.system.fleet_disk import format_fleet_disk
 from tools.harness.cluster import JsonObject
 from tools.harness.processes import HarnessError, start_command
 from tools.harness.program import run_program
 
-MIXES = ("first", "carrier")
+MIXES = ("first", "carrier", "dialer")
 LOG_TAIL_LENGTH = 500
 
 
@@ -29,6 +30,7 @@ def format_summary(report: JsonObject) -> str:
         f"{generator['observation_count']:,} observations, up to {generator['max_lateness_ms']:.0f} ms late",
         f"Per wire byte: disk {disk_ratio:.4f}, without the index journal {disk_ratio - journal_ratio:.4f}, "
         f"sent {result['sent_bytes_per_wire_byte']:.3f}, written {result['written_bytes_per_wire_byte']:.3f}",
+        f"Fleet disk per wire byte: {format_fleet_disk(result)}",
         f"Observations/CPU-second: {result['steady_observations_per_cpu_second']:,.0f} in the second half, "
         f"{result['observations_per_cpu_second']:,.0f} in the whole run",
         f"Process ns {result['steady_process_nanoseconds']:.0f} and {result['process_nanoseconds']:.0f}, "
