@@ -35,7 +35,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--sample", type=int, default=0, help="number of calls to check; default: all")
     parser.add_argument("--clients", type=int, default=min(8, CORE_COUNT), help="concurrent fetch clients")
     parser.add_argument("--seed", type=int, default=secrets.randbelow(10**9), help="default: a new one")
-    parser.add_argument("--fleet-disk", action="store_true", help="wait for the index's size, with index_bytes")
+    parser.add_argument("--fleet-disk", action="store_true", help="also measure the compacted index")
     parser.add_argument("--no-tcpdump", action="store_true", help="skip the tcpdump baseline")
     parser.add_argument("--pcapsipdump", type=Path, metavar="BINARY", help="also measure pcapsipdump")
     parser.add_argument("--voipmonitor", type=Path, metavar="BINARY", help="also measure VoIPmonitor")
@@ -128,7 +128,8 @@ def main() -> None:
     print(f"{load}, {arguments.mix} mix, seed {arguments.seed}", flush=True)
     report_progress("Capturing the traffic with callcap")
     options = RunOptions(
-        arguments.node_option, arguments.index_nodes, arguments.clients, arguments.sample, arguments.combined, arguments.fleet_disk
+        arguments.node_option, arguments.index_nodes, arguments.clients, arguments.sample, arguments.combined,
+        measures_fleet_disk=arguments.fleet_disk,
     )
     measurements = [measure_callcap(scenario, options)]
     if not arguments.no_tcpdump:

@@ -28,7 +28,7 @@ def measure_data_bytes(data_directories: Iterable[Path]) -> int:
 
 
 def measure_index_bytes_per_call(cluster: Cluster, call_count: int) -> int:
-    """Returns one replica's compacted size per call. Waits for nearly all calls, because the first are short."""
+    """Returns one replica's compacted size per call. Waits for nearly all calls: the first are short."""
     table_directory = cluster.nodes["index1"].data_directory / "index" / "tables"
     deadline = time.monotonic() + INDEX_FLUSH_TIMEOUT_SECONDS
     while time.monotonic() < deadline:
@@ -47,10 +47,11 @@ def format_fleet_disk(result: JsonObject) -> str:
     summary = f"data chunks {data_ratio:.4f}"
     if "index_bytes_per_call" not in result:
         return f"{summary}; --fleet-disk adds the figures with parity and index"
-    index_ratio = INDEX_REPLICA_COUNT * result["index_bytes_per_call"] * result["all_call_count"] / wire_bytes
-    parity_ratio = data_ratio * FLEET_PARITY_COUNT / FLEET_DATA_COUNT
+    index_bytes = INDEX_REPLICA_COUNT * result["index_bytes_per_call"] * result["all_call_count"]
+    index_ratio = index_bytes / wire_bytes
+    fleet_ratio = data_ratio * (1 + FLEET_PARITY_COUNT / FLEET_DATA_COUNT) + index_ratio
     return (
         f"{summary}, compacted index {index_ratio:.4f} ({result['index_bytes_per_call']:,} bytes per call). "
-        f"With {FLEET_DATA_COUNT}+{FLEET_PARITY_COUNT} stripes {data_ratio + parity_ratio + index_ratio:.4f}, "
+        f"With {FLEET_DATA_COUNT}+{FLEET_PARITY_COUNT} stripes {fleet_ratio:.4f}, "
         f"in an object store {data_ratio + index_ratio:.4f}"
     )
