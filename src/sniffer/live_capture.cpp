@@ -7,6 +7,11 @@ namespace {
 constexpr Duration kMaxPollInterval = 100 * kMillisecond;
 // A poll neither drains the rings nor changes the admission, so after a longer one the next reads less.
 constexpr Duration kMaxPollDuration = 250 * kMillisecond;
+// A packet stays in its ring for two to three intervals. On a busy node the interval shrinks until the rings
+// are this full, but a batch keeps this many bytes.
+constexpr double kTargetRingFill = 0.2;
+constexpr double kMinShortBatchSize = 4 << 20;
+constexpr Duration kMinPollInterval = 20 * kMillisecond;
 constexpr Duration kMinReadInterval = 10 * kMillisecond;
 // The engine allows for this delay from a packet to the effect of its filter without being told.
 constexpr Duration kNormalFilterDelay = 400 * kMillisecond;
@@ -14,6 +19,9 @@ constexpr Duration kNormalFilterDelay = 400 * kMillisecond;
 constexpr Duration kIdleBatchInterval = kSecond;
 // Until this long after a call, coverage that ends before a power loss would give the call a needless gap.
 constexpr Duration kCallWindowTail = 40 * kSecond;
+// A batch keeps its ring space until it is synced. This bounds the share that a deferred sync takes from a
+// restart.
+constexpr double kMaxDeferredRingFill = 1.0 / 16;
 // Smaller changes of the clock offset would only add jitter.
 constexpr Duration kOffsetTolerance = 100;
 // The clock offset changes only in this first part of a slice. A mirror can have batches that the local disk
@@ -46,6 +54,7 @@ CaptureResult LiveCapture::poll_source(const CaptureInput& input) {
   const bool is_buffered = drain_ || are_rings_filling_;
   if (is_buffered) move_packets(input.now);
   const Timestamp until = std::min(now, get_poll_limit(time_, read_interval_));
+  record_read();
   PollResult poll = is_buffered ? read_drained_poll(slice_end) : read_source(until);
 
   first_poll_time_ = std::min(first_poll_time_, input.now);
@@ -57,7 +66,7 @@ CaptureResult LiveCapture::poll_source(const CaptureInput& input) {
   source_.update_filters(output.filter_updates);
   const bool has_backlog = is_buffered || (until < now && time_ >= until);
   // A poll that stopped at a record that the hook was still writing is repeated sooner.
-  const Duration interval = std::min(kMaxPollInterval, options_.batch_interval);
+  const Duration interval = std::min(kMaxPollInterval, poll_interval_);
   const Duration delay = has_backlog ? 0 : std::clamp(time_ + interval - now, interval / 10, interval);
   CaptureResult result{.batch_sequence = engine_.get_metadata().sequence() + 1,
                        .time = time_,
@@ -65,8 +74,13 @@ CaptureResult LiveCapture::poll_source(const CaptureInput& input) {
                        .ring_fill = poll.ring_fill,
                        .dropped_packet_count = poll.dropped_packet_count,
                        .was_hook_inactive = was_hook_inactive || poll.lacks_interface,
+                       .read_pause = std::exchange(read_pause_, 0),
                        .statistics = engine_.get_engine().get_statistics(),
                        .peer_updates = std::move(output.peer_updates)};
+  const uint64_t previous_byte_count =
+      std::exchange(observed_byte_count_, result.statistics.observed_byte_count);
+  update_poll_interval(poll.ring_fill, observed_byte_count_ - previous_byte_count,
+                       time_ - previous_poll_start_);
   if (is_buffered) {
     result.moved_size = drain_->get_size();
     result.unspilled_polls = drain_->take_unspilled_polls();
@@ -89,8 +103,12 @@ CaptureResult LiveCapture::poll_source(const CaptureInput& input) {
   batch_position_ = poll.position;
   result.batch = finish_batch(std::move(poll.position));
   const BatchOutput& batch_output = result.batch->output;
-  result.batch->is_deferrable =
-      !has_input && !is_idle && batch_output.fragments.empty() && !batch_output.coverage;
+  // Input waits for one batch at most, so a power loss of both copies also loses under 250 ms.
+  const bool can_input_wait = input.has_two_copies && has_calls && min_batch_duration == 0 &&
+                              time_ < slice_end && !has_backlog && poll.ring_fill < kMaxDeferredRingFill;
+  result.batch->is_deferrable = !has_deferred_input_ && (has_input ? can_input_wait : !is_idle) &&
+                                batch_output.fragments.empty() && !batch_output.coverage;
+  has_deferred_input_ = has_input && result.batch->is_deferrable;
   result.batch->is_buffered = is_buffered;
   result.batch->needs_checkpoint = time_ == slice_end && input.is_checkpoint_due;
   return result;
@@ -120,7 +138,7 @@ void LiveCapture::apply_input(const CaptureInput& input) {
   release_position(input.committed_position);
   const Duration scaled_interval =
       read_interval_ * kMaxPollDuration / std::max(input.previous_busy_time, kMaxPollDuration / 2);
-  read_interval_ = std::min(std::max(scaled_interval, kMinReadInterval), options_.batch_interval);
+  read_interval_ = std::min(std::max(scaled_interval, kMinReadInterval), poll_interval_);
   const TimeRange filter_delay{std::exchange(previous_poll_start_, time_), input.now + monotonic_offset_};
   if (filter_delay.end - filter_delay.start > kNormalFilterDelay)
     engine.add_capture_loss({CaptureLoss::Scope::kFilterDelay, filter_delay});
@@ -177,6 +195,7 @@ void LiveCapture::finish_poll(const PollResult& poll, Timestamp until) {
 }
 
 void LiveCapture::add_observations(std::span<Observation> observations) {
+  record_read();
   while (!observations.empty() && observations.front().time < start_time_)
     observations = observations.subspan(1);
   const std::vector<CaptureInterface>& interfaces = source_.get_interfaces();
@@ -190,6 +209,23 @@ void LiveCapture::add_observations(std::span<Observation> observations) {
   }
   engine_.get_engine().add_observations(observations);
   observation_count_ += observations.size();
+}
+
+void LiveCapture::update_poll_interval(double ring_fill, uint64_t read_size, Duration read_duration) {
+  // Small steps follow the load, and not the bursts of one slice.
+  const Duration stepped =
+      poll_interval_ + (ring_fill > kTargetRingFill ? -poll_interval_ : poll_interval_) / 16;
+  const double size_limited =
+      read_size == 0 ? kMaxPollInterval : kMinShortBatchSize * read_duration / read_size;
+  const Duration interval = std::max({stepped, static_cast<Duration>(size_limited), kMinPollInterval});
+  // A configured interval above the default asks for few syncs.
+  poll_interval_ = options_.batch_interval > kMaxPollInterval ? options_.batch_interval
+                                                              : std::min(interval, options_.batch_interval);
+}
+
+void LiveCapture::record_read() {
+  const Timestamp now = clock_.get_time();
+  read_pause_ = std::max(read_pause_, now - std::exchange(last_read_time_, now));
 }
 
 // A decrease is spread over several batches. Packet times advance at half the rate until it is absorbed,

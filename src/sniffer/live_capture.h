@@ -29,6 +29,7 @@ struct CaptureInput {
   Duration previous_busy_time = 0;  // Of the previous poll.
   bool is_checkpoint_due = false;   // Takes effect at the end of a slice.
   bool is_isolated = false;         // See Engine::report_isolation.
+  bool has_two_copies = false;  // The local disk and the mirror take the batches without an error or delay.
 };
 
 struct CapturedBatch {
@@ -38,8 +39,7 @@ struct CapturedBatch {
   BatchOutput output;
   bool is_buffered = false;       // It ends with a poll of the RingDrain.
   bool needs_checkpoint = false;  // Before the next poll.
-  // No packet, peer update, fragment or coverage waits for its commit, and the next batch follows soon.
-  bool is_deferrable = false;
+  bool is_deferrable = false;     // Its writes share the syncs of a later batch.
 };
 
 struct CaptureResult {
@@ -52,6 +52,8 @@ struct CaptureResult {
   bool was_hook_inactive = false;  // In the time of this poll, and after the start of the process.
   bool may_have_calls = false;     // In progress, or with a window that has not ended.
   Duration busy_time = 0;          // Set by the caller.
+  // The longest time without a read of packets, from the previous poll to the end of this one's reads.
+  Duration read_pause = 0;
   EngineStatistics statistics;
   std::vector<AddressedPeerUpdate> peer_updates;
   std::optional<CapturedBatch> batch;
@@ -72,10 +74,10 @@ class LiveCapture {
     return engine_.get_engine().has_unpublished_leg(call_id_hash);
   }
   // Requires CapturedBatch::needs_checkpoint.
-  LogBatch save_checkpoint() const { return engine_.save_checkpoint(); }
+  EngineSnapshot take_snapshot() const { return engine_.take_snapshot(); }
   // Releases `committed_position` and moves packets out of filling rings. Returns
   // CaptureResult::unspilled_polls. Call it between a batch and the next poll. Another thread may run
-  // save_checkpoint meanwhile.
+  // take_snapshot meanwhile.
   std::vector<BufferedPoll> drain_rings(Timestamp now, const std::optional<std::string>& committed_position);
 
  private:
@@ -88,6 +90,8 @@ class LiveCapture {
   PollResult read_drained_poll(Timestamp slice_end);
   void finish_poll(const PollResult& poll, Timestamp until);
   void add_observations(std::span<Observation> observations);
+  void record_read();
+  void update_poll_interval(double ring_fill, uint64_t read_size, Duration read_duration);
   void update_offset();
   CapturedBatch finish_batch(std::string ring_position);
 
@@ -100,6 +104,7 @@ class LiveCapture {
   // New rings get their filters after the first poll of the source, and the second reports the drops up to
   // then.
   size_t unfiltered_poll_count_;
+  bool has_deferred_input_ = false;          // In the previous batch.
   std::optional<RingDrain> drain_;           // Until its polls are read.
   std::vector<uint16_t> interface_indexes_;  // The engine's index for each of the source's.
   Duration monotonic_offset_;
@@ -108,9 +113,13 @@ class LiveCapture {
   Timestamp half_rate_end_ = 0;  // The latest decrease of the offset is absorbed at this time.
   Timestamp last_call_time_ = engine_.get_metadata().sequence() > 0 ? time_ : 0;
   Duration read_interval_ = options_.batch_interval;  // For get_poll_limit.
+  Duration poll_interval_ = options_.batch_interval;  // Shorter while batches would fill the rings.
+  uint64_t observed_byte_count_ = 0;
   Timestamp previous_poll_start_ = time_;
   std::string batch_position_;      // Of the latest batch.
   bool are_rings_filling_ = false;  // At the end of the latest batch, which was read from the source.
+  Timestamp last_read_time_ = kMaxTimestamp;  // Of `clock_`.
+  Duration read_pause_ = 0;
   // Of the current batch.
   size_t observation_count_ = 0;
   size_t peer_update_count_ = 0;
