@@ -1,5 +1,6 @@
-// Measures how fast storage servers rebuild 15+2 chunks if neither disks nor links limit them. Four nodes
-// with the real event loop, TLS and files rebuild from each other, so each sends as much as it receives.
+// Measures how fast a storage server rebuilds 15+2 chunks if neither disks nor links limit it, with the real
+// event loop, TLS and files. It rebuilds from eight peers, which together rebuild as much from it. So it
+// sends as much as it receives, and the machine does the work of two servers.
 #include <fmt/core.h>
 
 #include "benchmark_node.h"
@@ -14,8 +15,9 @@
 namespace callcap {
 namespace {
 
-constexpr size_t kServerCount = 4;
 constexpr size_t kDiskCount = 8;
+constexpr size_t kPeerCount = kDiskCount;
+constexpr int kRebuildCount = 16;  // Per disk and run.
 constexpr size_t kDataCount = 15;
 constexpr size_t kStripeCount = 4;
 constexpr size_t kStripeSize = size_t{15} << 20;
@@ -32,23 +34,33 @@ class UnavailableCatalog final : public Catalog {
   const Status error_ = absl::UnavailableError("no index");
 };
 
-// Writes all chunks but the first to the data directory of `holder`.
-pb::Segment write_segment(NodeContext& holder, uint64_t id) {
+struct Server {
+  std::vector<std::unique_ptr<Disk>> disks;
+  std::unique_ptr<Role> role;
+  std::unique_ptr<BenchmarkNode> node;
+};
+
+// Deals all chunks but the first to the data directories of `holders`.
+pb::Segment write_segment(std::span<const Server> holders, uint64_t id) {
+  const auto get_holder = [&](size_t index) -> NodeContext& {
+    return holders[index % holders.size()].node->get_context();
+  };
   pb::Segment segment;
   segment.set_format_version(1);
   segment.set_id(id);
   segment.set_data_chunk_count(kDataCount);
   segment.set_state(pb::Segment::CLOSED);
-  segment.set_write_deadline(holder.clock.get_time());
+  segment.set_write_deadline(get_holder(0).clock.get_time());
   segment.add_holders("lost");
-  while (get_chunk_count(segment) < kDataCount + 2) segment.add_holders(holder.name);
+  while (get_chunk_count(segment) < kDataCount + 2)
+    segment.add_holders(get_holder(get_chunk_count(segment)).name);
   const std::array blocks = {PlaintextBlock{SharedBytes(Bytes(reduce_size(kStripeSize), 1))}};
   SegmentTail tail;
   for (size_t count = 0; count < kStripeCount; ++count) {
     EncodedStripe stripe = encode_stripe(segment, tail, blocks);
     for (size_t index = 1; index < stripe.pages.size(); ++index) {
-      const auto file = holder.disk.open_file(get_chunk_path(get_chunk_name(segment, index)),
-                                              Disk::OpenMode::kCreateIfMissing);
+      const auto file = get_holder(index).disk.open_file(get_chunk_path(get_chunk_name(segment, index)),
+                                                         Disk::OpenMode::kCreateIfMissing);
       CALLCAP_CHECK(file.value()
                         ->write_at(tail.offset - tail.offset % kDiskAlignment, stripe.pages[index].get_view())
                         .ok());
@@ -67,18 +79,11 @@ Task<uint64_t> rebuild_repeatedly(NodeContext& context, pb::Segment segment, int
   co_return count* segment.chunk_size();
 }
 
-struct Server {
-  std::vector<std::unique_ptr<Disk>> disks;
-  std::vector<pb::Segment> segments;
-  std::unique_ptr<Role> role;
-  std::unique_ptr<BenchmarkNode> node;
-};
-
 void measure_repair() {
   const TemporaryDirectory directory;
   CALLCAP_CHECK(create_cluster_credentials(directory.get_path() / "cluster").ok());
   UnavailableCatalog catalog;
-  std::array<Server, kServerCount> servers;
+  std::array<Server, 1 + kPeerCount> servers;
   std::vector<pb::NodeInfo> nodes;
   for (Server& server : servers) {
     const std::string name = fmt::format("server{}", nodes.size());
@@ -87,8 +92,14 @@ void measure_repair() {
                       .ok());
     server.node = std::make_unique<BenchmarkNode>(directory.get_path() / name, /*is_index=*/false);
     nodes.push_back(server.node->get_info());
-    for (uint64_t index = 1; index <= kDiskCount; ++index)
-      server.segments.push_back(write_segment(server.node->get_context(), nodes.size() * kDiskCount + index));
+  }
+  // Each segment, and the node that rebuilds its first chunk.
+  std::vector<std::pair<pb::Segment, NodeContext*>> rebuilds;
+  for (const Server& peer : std::span(servers).subspan(1)) {
+    rebuilds.emplace_back(write_segment(std::span(servers).subspan(1), rebuilds.size() + 1),
+                          &servers[0].node->get_context());
+    rebuilds.emplace_back(write_segment(std::span(servers).first(1), rebuilds.size() + 1),
+                          &peer.node->get_context());
   }
   for (Server& server : servers) {
     StoreOptions options{.repair_rate = uint64_t{1} << 40};
@@ -114,19 +125,15 @@ void measure_repair() {
     const Timestamp start = servers[0].node->get_time();
     const Duration initial_cpu_time = get_process_cpu_time();
     std::vector<std::future<uint64_t>> results;
-    for (size_t index = 0; index < servers.size(); ++index) {
-      NodeContext& context = servers[index].node->get_context();
-      for (size_t disk = 0; disk < kDiskCount; ++disk) {
-        const Server& holder = servers[(index + 1 + disk % (kServerCount - 1)) % kServerCount];
-        results.push_back(submit_task(context.loop, rebuild_repeatedly(context, holder.segments[disk], 8)));
-      }
-    }
+    for (const auto& [segment, context] : rebuilds)
+      results.push_back(submit_task(context->loop, rebuild_repeatedly(*context, segment, kRebuildCount)));
     double rebuilt_size = 0;
     for (std::future<uint64_t>& result : results) rebuilt_size += result.get();
     const double duration = servers[0].node->get_time() - start;
-    fmt::print("each server rebuilds {:.1f} MB/s with {:.2f} cores\n",
-               rebuilt_size / servers.size() / duration,
-               (get_process_cpu_time() - initial_cpu_time) / duration / servers.size());
+    const double rate = rebuilt_size / 2 / duration;
+    fmt::print(
+        "the server rebuilds {:.1f} MB/s with {:.2f} cores; 17 such servers restore 200 TB in {:.1f} hours\n",
+        rate, (get_process_cpu_time() - initial_cpu_time) / duration / 2, 200e6 / 17 / rate / 3600);
   }
 }
 
