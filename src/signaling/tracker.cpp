@@ -145,10 +145,13 @@ class Tracker::Implementation : public SignalingSink {
     sip_moves_.apply_due_moves(kMaxTimestamp);
     shared_gaps_.publish_gaps(kMaxTimestamp);
     decryption_gaps_.publish_gaps(kMaxTimestamp);
-    const std::vector<Leg*> legs = state_.legs.list_legs();
-    for (Leg* leg : legs) decide_admission(state_, *leg);
+    const auto is_unfinished = [](const PackedLeg& leg) {
+      const LegOutline& outline = leg.get_outline();
+      return !outline.is_admitted || outline.has_unpublished_change || outline.is_publication_scheduled;
+    };
+    state_.legs.visit_legs(is_unfinished, [this](Leg& leg) { decide_admission(state_, leg); });
     undecoded_.publish_events(kMaxTimestamp);
-    for (Leg* leg : legs) flush_leg(state_, *leg);
+    state_.legs.visit_legs(is_unfinished, [this](Leg& leg) { flush_leg(state_, leg); });
   }
 
   TableUse get_fullest_table() const {
@@ -388,6 +391,12 @@ std::vector<DiscoveredAddress> Tracker::match_unbound_streams(std::span<const Un
   return signaling::match_unbound_streams(implementation_->get_state(), streams);
 }
 
+void Tracker::prefetch_packet(ByteView frame) {
+  static_assert(kPrefetchDistance == LegTable::kPrefetchStepCount);
+  TrackerState& state = implementation_->get_state();
+  state.legs.prefetch_call(hash_call_id(guess_call_id(as_text(frame)), state.options.hash_key));
+}
+
 bool Tracker::add_packet(const Observation& observation, const DecodedPacket& packet, uint16_t link_type,
                          uint16_t tie_rank) {
   return implementation_->add_packet(observation, packet, link_type, tie_rank);
@@ -460,23 +469,15 @@ void Tracker::add_media_bridge(const MediaBridge& bridge) {
 }
 
 Timestamp Tracker::find_dialog_end(const LegId& leg, Timestamp time) const {
-  const Leg* entry = implementation_->get_state().legs.find_leg(leg);
-  if (!entry || !entry->has_sip || entry->start > time ||
-      entry->get_acknowledgement() == Acknowledgement::kBypassing)
-    return 0;
-  return entry->get_end() == 0 ? kMaxTimestamp : entry->get_end();
+  const std::optional<LegOutline> outline = implementation_->get_state().legs.find_outline(leg);
+  if (!outline || !outline->has_sip || outline->start > time || !outline->is_in_route) return 0;
+  return outline->end == 0 ? kMaxTimestamp : outline->end;
 }
 
 std::vector<std::string> Tracker::list_media_nodes(const LegId& leg) {
   TrackerState& state = implementation_->get_state();
-  const Leg* entry = state.legs.find_leg(leg);
-  if (!entry) return {};
   std::vector<std::string> nodes;
-  for (const Expectation& expectation : entry->expectations) {
-    const std::string& node = state.node_names[expectation.node];
-    if (expectation.binding_key != 0 && expectation.node != kThisNode && std::ranges::count(nodes, node) == 0)
-      nodes.push_back(node);
-  }
+  for (const NodeId node : state.legs.list_media_nodes(leg)) nodes.push_back(state.node_names[node]);
   return nodes;
 }
 
@@ -486,7 +487,11 @@ void Tracker::set_selector_filter(SelectorFilter filter) {
 
 std::shared_ptr<const RecordingEvidence> Tracker::get_recording_evidence(
     const LegId& leg, const std::function<Timestamp(const std::string&)>& get_watermark) const {
-  return make_recording_evidence(implementation_->get_state(), leg, get_watermark);
+  const TrackerState& state = implementation_->get_state();
+  // Without rules, no leg needs to be unpacked.
+  const std::optional<LegOutline> outline = state.legs.find_outline(leg);
+  if (!state.selector_filter.needs_confirmation() && !(outline && outline->has_selectors)) return nullptr;
+  return make_recording_evidence(state, leg, get_watermark);
 }
 
 void Tracker::report_isolation() {
@@ -515,8 +520,9 @@ void Tracker::set_clock_offset(Duration offset) { implementation_->get_input().s
 Duration Tracker::get_clock_offset() const { return implementation_->get_input().get_clock_offset(); }
 
 bool Tracker::has_unpublished_leg(uint64_t call_id_hash) const {
-  return std::ranges::any_of(implementation_->get_state().legs.get_alias_index().find_legs(call_id_hash),
-                             [](const Leg* leg) { return leg->unpublished_change_time != 0; });
+  const LegTable& legs = implementation_->get_state().legs;
+  return std::ranges::any_of(legs.get_alias_index().find_leg_ids(call_id_hash),
+                             [&](const LegId& id) { return legs.find_outline(id)->has_unpublished_change; });
 }
 
 TrackerStatistics Tracker::get_statistics() const {
@@ -541,18 +547,21 @@ std::vector<std::string> Tracker::get_binding_destinations() const {
 }
 
 Bytes Tracker::save_state() const {
-  Bytes bytes;
-  append_state(bytes);
-  return bytes;
+  const SharedBytes state = take_snapshot()().concatenate_pieces();
+  return {state.get_view().begin(), state.get_view().end()};
 }
 
-void Tracker::append_state(Bytes& output) const {
-  constexpr size_t kTypicalLegSize = 1024;
-  const size_t expected_size = output.size() + implementation_->get_state().legs.size() * kTypicalLegSize;
-  if (output.capacity() < expected_size) reserve_huge_pages(output, 2 * expected_size);
-  ArchiveWriter archive(output);
+DeferredBytes Tracker::take_snapshot() const {
+  Bytes tables;
+  ArchiveWriter archive(tables);
   archive(kStateVersion, *implementation_);
-  implementation_->get_state().save_tables(archive);
+  const TrackerState& state = implementation_->get_state();
+  state.save_tables(archive);
+  return [tables = SharedBytes(std::move(tables)), save_legs = state.legs.take_snapshot()]() mutable {
+    ByteChain pieces = tables;
+    pieces.append_chain(save_legs());
+    return pieces;
+  };
 }
 
 Status Tracker::restore_state(ByteView state) {

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/byte_chain.h"
 #include "base/decryption_failure.h"
 #include "base/recording_selectors.h"
 #include "base/status.h"
@@ -25,7 +26,7 @@ struct TrackerOptions {
   uint64_t hash_key = 0;
   LinkOptions linking;
   Timestamp state_start = 0;  // The tracker knows nothing about earlier packets.
-  size_t max_leg_count = 500'000;
+  size_t max_leg_count = 2'000'000;
   size_t leg_memory_limit = SIZE_MAX;  // In bytes.
   SipInputOptions input;
 };
@@ -76,6 +77,8 @@ inline bool may_be_signaling(const DecodedPacket& packet) {
 // a time.
 class Tracker {
  public:
+  static constexpr size_t kPrefetchDistance = 4;
+
   Tracker(TrackerOptions options, std::shared_ptr<const Topology> topology);
   ~Tracker();
 
@@ -87,6 +90,9 @@ class Tracker {
   // gives a gap to each leg that may own one of them. It takes time proportional to the number of legs.
   std::vector<DiscoveredAddress> match_unbound_streams(std::span<const UnboundStream> streams);
 
+  // Call it for the frame that add_packet will get kPrefetchDistance packets later. It affects only the
+  // speed.
+  void prefetch_packet(ByteView frame);
   // `packet` is the decoded frame of `observation`. Returns false, and keeps nothing, if it is a UDP datagram
   // that is not signaling or an ICMP message that quotes none: the caller then treats it as media.
   bool add_packet(const Observation& observation, const DecodedPacket& packet, uint16_t link_type,
@@ -147,8 +153,8 @@ class Tracker {
 
   // The state excludes the options and the topology. restore_state needs a new tracker.
   Bytes save_state() const;
-  // Appends the result of save_state to `output`, without a copy.
-  void append_state(Bytes& output) const;
+  // Does the part of save_state that reads the tracker.
+  DeferredBytes take_snapshot() const;
   Status restore_state(ByteView state);
 
  private:
