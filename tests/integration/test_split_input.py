@@ -116,3 +116,12 @@ def test_drops_in_the_last_block_give_every_call_a_gap(capture_path, complete_du
 def test_drops_at_the_end_of_a_pipe_are_an_error(capture_path, tmp_path):
     result = run_split("-", tmp_path, input=encode_pcapng_with_drops(read_pcap(capture_path)))
     assert result.returncode == 1 and b"give the input as a file" in result.stderr
+
+
+@pytest.mark.parametrize("dump_index", [0, -1])
+def test_dump_that_cannot_be_written_fails_the_command(capture_path, complete_dumps, tmp_path, dump_index):
+    name = sorted((capture_path.parent / "calls").glob("*.pcapng"))[dump_index].name
+    (tmp_path / name).mkdir()
+    result = run_split(capture_path, tmp_path, text=True)
+    assert result.returncode == 1 and f"cannot create {tmp_path / name}" in result.stderr
+    assert not (tmp_path / name).with_suffix(".json").exists()
