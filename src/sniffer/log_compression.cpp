@@ -33,8 +33,7 @@ struct [[gnu::packed]] ShortFields {
   uint16_t track;
   uint8_t time_delta;
   uint8_t size_or_distance;
-  uint16_t ip_id;
-  uint16_t udp_checksum;
+  uint8_t ip_id_delta;  // The low byte.
 };
 
 // The first byte of an item.
@@ -44,35 +43,54 @@ enum Tag : uint8_t {
   kHasShortFields = 8,
   kHasIpChecksum = 16,
   kIsRiceCoded = 32,
+  kHasUdpChecksum = 64,
+  kHasLargeIpIdDelta = 128,
 };
 
 // Exceeds the bytes that compressing one entry may write beyond the entry's size.
 constexpr size_t kMaxItemOverhead = kRiceOutputMargin + 16;
 
-// The sum of the IP identification and the IP checksum, which rarely changes within a track.
-class IpSums {
+// The fields of each track's previous item with ShortFields.
+class TrackHistory {
  public:
-  uint16_t& get_sum(uint16_t track) { return sums_[track % kSlotCount]; }
+  struct Fields {
+    uint16_t ip_id = 0;
+    uint16_t ip_sum = 0;        // Of the identification and the checksum. It rarely changes.
+    uint16_t udp_checksum = 0;  // Constant with checksum offload.
+  };
+
+  Fields& get_fields(uint16_t track) {
+    if (track >= fields_.size()) fields_.resize(2 * size_t{track} + 1);
+    return fields_[track];
+  }
 
  private:
-  static constexpr size_t kSlotCount = 1 << 14;
-
-  std::vector<uint16_t> sums_ = std::vector<uint16_t>(kSlotCount);
+  std::vector<Fields> fields_;
 };
 
 // `body` is the prefix and the payload of `entry`. Returns the end of the output.
-uint8_t* write_rtp_item(const RtpEntry& entry, const uint8_t* body, IpSums& sums, uint8_t* output) {
+uint8_t* write_rtp_item(const RtpEntry& entry, const uint8_t* body, TrackHistory& history, uint8_t* output) {
   uint8_t* const tag_address = output++;
   uint8_t tag = 0;
   if ((entry.word >> 24 | entry.time_delta >> 8 | entry.size_or_distance >> 8) == 0) {
-    const ShortFields fields{static_cast<uint16_t>(entry.word >> 8), static_cast<uint8_t>(entry.time_delta),
-                             static_cast<uint8_t>(entry.size_or_distance), entry.ip_id, entry.udp_checksum};
-    const auto sum = static_cast<uint16_t>(entry.ip_id + entry.ip_checksum);
-    const bool has_checksum = std::exchange(sums.get_sum(fields.track), sum) != sum;
-    tag = (entry.word & kEntryTypeMask) | kHasShortFields | (has_checksum ? kHasIpChecksum : 0);
-    store_unaligned(output, fields);
-    store_unaligned<uint16_t>(output + sizeof(fields), uint16_t{entry.ip_checksum});
-    output += sizeof(fields) + has_checksum * sizeof(uint16_t);
+    const auto track = static_cast<uint16_t>(entry.word >> 8);
+    const auto ip_sum = static_cast<uint16_t>(entry.ip_id + entry.ip_checksum);
+    const TrackHistory::Fields previous =
+        std::exchange(history.get_fields(track), {entry.ip_id, ip_sum, entry.udp_checksum});
+    const auto ip_id_delta = static_cast<uint16_t>(entry.ip_id - previous.ip_id);
+    store_unaligned(
+        output, ShortFields{track, static_cast<uint8_t>(entry.time_delta),
+                            static_cast<uint8_t>(entry.size_or_distance), static_cast<uint8_t>(ip_id_delta)});
+    output += sizeof(ShortFields);
+    tag = (entry.word & kEntryTypeMask) | kHasShortFields;
+    const auto write_field = [&]<typename T>(T value, T predicted, Tag flag) {
+      store_unaligned(output, value);
+      output += (value != predicted) * sizeof(T);
+      tag |= (value != predicted) * flag;
+    };
+    write_field(static_cast<uint8_t>(ip_id_delta >> 8), uint8_t{0}, kHasLargeIpIdDelta);
+    write_field(ip_sum, previous.ip_sum, kHasIpChecksum);
+    write_field(uint16_t{entry.udp_checksum}, previous.udp_checksum, kHasUdpChecksum);
   } else {
     store_unaligned(std::exchange(output, output + sizeof(entry)), entry);
   }
@@ -86,16 +104,18 @@ uint8_t* write_rtp_item(const RtpEntry& entry, const uint8_t* body, IpSums& sums
   return copy_bytes(payload, output);
 }
 
-RtpEntry read_rtp_fields(ByteReader& reader, uint8_t tag, IpSums& sums) {
+RtpEntry read_rtp_fields(ByteReader& reader, uint8_t tag, TrackHistory& history) {
   if (!(tag & kHasShortFields)) return reader.read_fixed<RtpEntry>();
   const auto fields = reader.read_fixed<ShortFields>();
-  uint16_t& sum = sums.get_sum(fields.track);
-  if (tag & kHasIpChecksum) sum = fields.ip_id + reader.read_fixed<uint16_t>();
+  auto& [ip_id, ip_sum, udp_checksum] = history.get_fields(fields.track);
+  ip_id += fields.ip_id_delta + (tag & kHasLargeIpIdDelta ? reader.read_fixed<uint8_t>() << 8 : 0);
+  if (tag & kHasIpChecksum) ip_sum = reader.read_fixed<uint16_t>();
+  if (tag & kHasUdpChecksum) udp_checksum = reader.read_fixed<uint16_t>();
   return {uint32_t{fields.track} << 8 | (tag & kEntryTypeMask),
           fields.time_delta,
-          fields.ip_id,
-          static_cast<uint16_t>(sum - fields.ip_id),
-          fields.udp_checksum,
+          ip_id,
+          static_cast<uint16_t>(ip_sum - ip_id),
+          udp_checksum,
           fields.size_or_distance};
 }
 
@@ -124,7 +144,7 @@ size_t get_literal_size(ByteView input) {
 }
 
 // Returns the end of the output, or null if it may exceed `limit`.
-uint8_t* compress_piece(ByteView input, IpSums& sums, uint8_t* output, const uint8_t* limit) {
+uint8_t* compress_piece(ByteView input, TrackHistory& history, uint8_t* output, const uint8_t* limit) {
   while (!input.empty()) {
     prefetch_packet(input.data(), kSequentialPrefetchDistance);
     const bool has_rtp_type = input[0] <= kEntryTypeMask && input.size() >= sizeof(RtpEntry);
@@ -133,7 +153,7 @@ uint8_t* compress_piece(ByteView input, IpSums& sums, uint8_t* output, const uin
     const size_t size = is_rtp ? entry.get_size() : std::min<size_t>(get_literal_size(input), UINT32_MAX);
     if (size + kMaxItemOverhead > static_cast<size_t>(limit - output)) return nullptr;
     if (is_rtp) {
-      output = write_rtp_item(entry, input.data() + sizeof(entry), sums, output);
+      output = write_rtp_item(entry, input.data() + sizeof(entry), history, output);
     } else {
       *output++ = kIsLiteral;
       store_unaligned<uint32_t>(output, size);
@@ -147,17 +167,17 @@ uint8_t* compress_piece(ByteView input, IpSums& sums, uint8_t* output, const uin
 }  // namespace
 
 std::optional<size_t> compress_log_batch(std::span<const SharedBytes> pieces, MutableByteView output) {
-  IpSums sums;
+  TrackHistory history;
   uint8_t* cursor = output.data();
   for (const SharedBytes& piece : pieces) {
-    cursor = compress_piece(piece.get_view(), sums, cursor, output.data() + output.size());
+    cursor = compress_piece(piece.get_view(), history, cursor, output.data() + output.size());
     if (!cursor) return std::nullopt;
   }
   return cursor - output.data();
 }
 
 bool decompress_log_batch(ByteView input, MutableByteView output) {
-  IpSums sums;
+  TrackHistory history;
   ByteReader reader(input);
   while (!reader.get_remaining().empty()) {
     const auto tag = reader.read_fixed<uint8_t>();
@@ -168,7 +188,7 @@ bool decompress_log_batch(ByteView input, MutableByteView output) {
       output = output.subspan(literal.size());
       continue;
     }
-    const RtpEntry entry = read_rtp_fields(reader, tag, sums);
+    const RtpEntry entry = read_rtp_fields(reader, tag, history);
     if (entry.get_size() > output.size()) return false;
     store_unaligned(output.data(), entry);
     uint8_t* const payload =

@@ -46,7 +46,7 @@ TEST_F(LogCompressionTest, QuietAudioTakesHalfABitMoreThanItsVaryingBits) {
   for (uint16_t index = 0; index < kPacketCount; ++index)
     log.append_rtp(track, index, {index, index, static_cast<uint16_t>(7 - index)}, predictor,
                    make_payload(160, 0x87), {});
-  EXPECT_LT(compress_pieces(log.take_batch()).size(), kPacketCount * (9 + 2 + 90) + 200);
+  EXPECT_LT(compress_pieces(log.take_batch()).size(), kPacketCount * (6 + 2 + 90) + 200);
 }
 
 TEST_F(LogCompressionTest, RestoresEveryFieldWidthAndPayloadSize) {
