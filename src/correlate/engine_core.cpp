@@ -130,20 +130,20 @@ void EngineCore::add_observations(std::span<const Observation> observations, boo
   const Timestamp start_time = state_.now;
   while (!observations.empty()) {
     advance_time(observations.front().time);
-    const size_t size = std::min(observations.size(), MediaRecorder::kMaxBlockSize);
-    observations = observations.subspan(add_block(observations.first(size), enforces_limits));
+    observations = observations.subspan(add_block(observations, enforces_limits));
   }
   if (state_.now > start_time) log_.set_input_time(state_.now);
 }
 
 size_t EngineCore::add_block(std::span<const Observation> observations, bool enforces_limits) {
   std::array<uint32_t, MediaRecorder::kMaxBlockSize> slots;
-  recorder_.predict_slots(observations, slots.data());
+  const size_t size = std::min(observations.size(), slots.size());
+  recorder_.predict_slots(observations.first(size), slots.data());
   const bool checks_memory = enforces_limits && exceeds_memory(kUnmatchedPercent, StreamKind::kUdp);
   const uint64_t cache_version = state_.streams.get_cache_version();
   const Timestamp next_tick = get_next_tick(state_.now);
   size_t count = 0;
-  for (; count < observations.size() && observations[count].time < next_tick; ++count) {
+  for (; count < size && observations[count].time < next_tick; ++count) {
     const Observation& observation = observations[count];
     state_.now = std::max(state_.now, observation.time);
     state_.statistics.observed_byte_count += observation.frame.size() + observation.truncated_size;
@@ -152,6 +152,7 @@ size_t EngineCore::add_block(std::span<const Observation> observations, bool enf
       recorder_.predict_slots({&observation, 1}, &slots[count]);
     Stream* stream = recorder_.find_predicted_stream(observation, slots[count]);
     if (!stream) {
+      if (std::exchange(has_parsed_packet_, false)) prefetch_signaling(observations.subspan(count));
       decode_observation(observation, enforces_limits);
     } else if (checks_memory && !admit_media(stream->key)) {
       add_outcome(PacketOutcome::kDiscarded);
@@ -163,6 +164,13 @@ size_t EngineCore::add_block(std::span<const Observation> observations, bool enf
   ledger_.add_packets(get_slice(state_.now), count);
   state_.last_packet_time = std::max(state_.last_packet_time, log_.get_last_packet_time());
   return count;
+}
+
+void EngineCore::prefetch_signaling(std::span<const Observation> observations) {
+  if (observations.size() <= Tracker::kPrefetchDistance + 1) return;
+  const ByteView frame = observations[Tracker::kPrefetchDistance + 1].frame;
+  prefetch_memory(frame.data(), frame.size());
+  tracker_->prefetch_packet(observations[Tracker::kPrefetchDistance].frame);
 }
 
 void EngineCore::decode_observation(const Observation& observation, bool enforces_limits) {
@@ -226,13 +234,21 @@ bool EngineCore::add_signaling(const Observation& observation, const DecodedPack
   timed.time = state_.now;
   const uint16_t link_type = state_.options.interfaces[observation.interface_index].link_type;
   if (!tracker_->add_packet(timed, packet, link_type, log_.get_next_tie_rank(state_.now))) return false;
-  log_packet(observation);
+  const ByteView logged_frame = log_packet(observation);
+  // The only output of most packets is the packet itself, which then needs no second buffer.
+  if (auto& packets = tracker_->get_output().packets;
+      packets.size() == 1 && packets[0].packet.time == state_.now &&
+      as_text(packets[0].packet.frame) == as_text(observation.frame)) {
+    cutter_.add_signaling_packet(std::move(packets[0]), state_.now, logged_frame);
+    packets.clear();
+  }
   drain_tracker();
   return true;
 }
 
 bool EngineCore::skip_signaling(const Observation& observation, const DecodedPacket& packet) {
   if (!may_be_signaling(packet)) return false;
+  has_parsed_packet_ = true;
   Observation timed = observation;
   timed.time = state_.now;
   const std::optional<SkippedMessage> message = tracker_->examine_datagram(timed, packet);
@@ -250,12 +266,12 @@ void EngineCore::add_skipped_message(const SkippedMessage& message) {
   drain_tracker();
 }
 
-void EngineCore::log_packet(const Observation& observation) {
+ByteView EngineCore::log_packet(const Observation& observation) {
   const log_format::TrackDefinition definition = {observation.interface_index, observation.direction, 0,
                                                   observation.truncated_size};
   const auto [track, is_new] = signaling_tracks_.try_emplace(definition);
   if (is_new) track->second = log_.add_track(definition, {}, {});
-  log_.append_verbatim(track->second, state_.now, observation.frame);
+  return log_.append_verbatim(track->second, state_.now, observation.frame);
 }
 
 bool EngineCore::exceeds_memory(size_t percent, StreamKind kind, bool is_new_stream) const {
@@ -611,9 +627,7 @@ DeferredBytes EngineCore::take_snapshot() const {
   const std::launch policy = is_large ? std::launch::async : std::launch::deferred;
   const size_t byte_limit = std::min(kMaxSavedPacketSize, state_.options.memory_limit / 32);
   std::future packets = std::async(policy, [&] { return cutter_.save_packets(state_.now, byte_limit); });
-  std::future tracker = std::async(policy, [&]() -> DeferredBytes {
-    return [state = SharedBytes(tracker_->save_state())] { return ByteChain(state); };
-  });
+  std::future tracker = std::async(policy, [&] { return tracker_->take_snapshot(); });
   ByteChain pieces;
   Bytes last_piece;
   ArchiveWriter(last_piece, &pieces)(*this, recorder_.save_state());

@@ -29,7 +29,7 @@ size_t find_delimiter(std::string_view value, char target) {
   const size_t first = find_character(value, target);
   if (first == value.size()) return kNotFound;
   const std::string_view prefix = value.substr(0, first);
-  const size_t start = std::min(find_character(prefix, '<'), find_character(prefix, '"'));
+  const size_t start = find_character(prefix, '<', '"');
   for (size_t index = start; index < value.size(); ++index) {
     if (value[index] == target) return index;
     size_t end = index;
@@ -56,6 +56,7 @@ void set_once(std::string_view& field, std::string_view value) {
 
 void store_header(SipHeader header, SipMessage& message) {
   if (header.has_name("via", 'v')) {
+    if (!header.value.empty()) message.last_via_header = header.value;
     if (message.top_via.empty()) message.top_via = take_until(header.value, ',');
     if (message.second_via.empty()) message.second_via = trim_space(take_until(header.value, ','));
   } else if (header.has_name("call-id", 'i')) {
@@ -85,7 +86,11 @@ void store_header(SipHeader header, SipMessage& message) {
 
 // Removes the headers and the empty line from `input`. Returns false if that line is missing.
 bool take_headers(std::string_view& input, SipMessage& message) {
-  while (const std::optional<SipHeader> header = take_sip_header(input)) store_header(*header, message);
+  for (std::string_view headers = input; const std::optional<SipHeader> header = take_sip_header(input);
+       headers = input) {
+    if (header->has_name("record-route")) set_once(message.route_headers, headers);
+    store_header(*header, message);
+  }
   const bool is_complete = input.find('\n') != kNotFound;
   take_line(input);
   return is_complete;
@@ -157,23 +162,22 @@ std::optional<uint16_t> parse_start_line(std::string_view line) {
 
 }  // namespace
 
-bool SipHeader::has_name(std::string_view lower_case_name, char compact_name) const {
-  if (name.size() == 1 && compact_name != 0) return to_lower(name[0]) == compact_name;
-  return name.size() == lower_case_name.size() && std::ranges::equal(name, lower_case_name, {}, to_lower);
-}
-
 std::optional<SipHeader> take_sip_header(std::string_view& input) {
+  // Both searches cover the rest of the message, because a block is faster than a few single bytes.
   size_t end = find_character(input, '\n');
   if (end == input.size() || end == 0 || (end == 1 && input[0] == '\r')) return std::nullopt;
+  size_t colon = find_character(input, ':', '\n');
   while (end + 1 < input.size() && (input[end + 1] == ' ' || input[end + 1] == '\t')) {
     const size_t next_end = input.find('\n', end + 1);
     if (next_end == kNotFound) break;
+    if (colon == end) colon += find_character(input.substr(end, next_end - end), ':');
     end = next_end;
   }
-  std::string_view line = input.substr(0, end);
+  const size_t value_start = std::min(colon + 1, end);
+  const SipHeader header{trim_space({input.data(), colon}),
+                         trim_space({input.data() + value_start, end - value_start})};
   input.remove_prefix(end + 1);
-  const std::string_view name = trim_space(take_until(line, ':'));
-  return SipHeader{name, trim_space(line)};
+  return header;
 }
 
 bool starts_with_sip_message(std::string_view input) {
@@ -183,6 +187,13 @@ bool starts_with_sip_message(std::string_view input) {
 void skip_to_sip_message(std::string_view& input) {
   take_line(input);
   while (!input.empty() && !starts_with_sip_message(input)) take_line(input);
+}
+
+std::string_view guess_call_id(std::string_view input) {
+  constexpr std::string_view kPrefix = "Call-ID: ";
+  while (!input.empty() && !input.starts_with(kPrefix)) take_until(input, '\n');
+  input.remove_prefix(std::min(kPrefix.size(), input.size()));
+  return take_line(input);
 }
 
 std::optional<SipMessage> parse_sip_message(std::string_view input) {
@@ -195,6 +206,7 @@ std::optional<SipMessage> parse_sip_message(std::string_view input) {
   if (take_headers(remaining, message)) message.header_size = input.size() - remaining.size();
   message.body = remaining.substr(0, message.content_length.value_or(remaining.size()));
   message.method = parse_method(message.method_name);
+  message.branch = find_sip_parameter(message.top_via, "branch");
   message.from_tag = find_sip_parameter(message.from, "tag");
   message.to_tag = find_sip_parameter(message.to, "tag");
   return message;
