@@ -67,7 +67,7 @@ TEST(LogFormatTest, FileIsUnreadableUntilItContinuesAfterItsOverlap) {
 TEST(LogFormatTest, CompressesInputBatches) {
   const std::string payload(140'000, '\0');  // RTP entries without payloads.
   const SharedBytes bytes = make_batch(7, payload);
-  EXPECT_EQ(bytes.size(), round_up(90'000, kDiskAlignment));
+  EXPECT_EQ(bytes.size(), round_up(60'000, kDiskAlignment));
   EXPECT_EQ(as_text(decode_batch(bytes).value().payload.get_view()), payload);
 }
 
