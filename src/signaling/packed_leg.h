@@ -48,7 +48,7 @@ using MediaNodeIds = absl::InlinedVector<NodeId, 4>;
 // Returns the other nodes that own or owned a media address of `leg`.
 MediaNodeIds list_media_node_ids(const Leg& leg);
 
-// A serialized leg, in about a quarter of its memory.
+// A serialized leg, in about a third of its memory.
 class PackedLeg {
  public:
   explicit PackedLeg(const Leg& leg);
