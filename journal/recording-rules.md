@@ -25,7 +25,7 @@ cut off could not have published anyway.
 - **Rules are in the catalog, not in etcd.** Every certificate can write to etcd, and a sniffer could then remove a rule.
 - **Eight marker keys.** A scan needs every shard, so one shard without a quorum would have held back the new calls of a cluster without rules. A reader needs any one marker, and scans only after a change.
 - **Silence is not consent.** Relay control lets a relay attribute a call of which no proxy has told it. While an exclusion exists, the call's first SIP node therefore confirms each call. The flag travels in items that are mostly sent anyway.
-  A confirmation from every SIP node would also cover a rule that only a later hop matches. It needs about six more items per call, and would cost the audio of every call through a gateway whose sniffer is down.
+  [Every later node confirms its responses too](bugs/later-hop-escapes-rule.md).
 - **The record of a fragment lists all its packets.** The API removes the excluded ones, as it does for expired payloads. Sealing, findings and the choice among a track's copies therefore do not change.
 - **DTMF state is not in a checkpoint,** apart from the start of a command. A restart thus counts as a pause.
 

@@ -68,6 +68,8 @@ struct RecordingEvidence {
   std::vector<RecordingSelector> selectors;
   // The node at which the call entered the cluster has contributed its selectors.
   bool is_confirmed = false;
+  // The time of the earliest response whose sender has not contributed the selectors of its own INVITEs.
+  Timestamp selectors_known_until = kMaxTimestamp;
   bool is_encrypted = false;                  // Its DTMF events are unreadable.
   TimeRange call_start = {0, kMaxTimestamp};  // Bounds of the start.
   Timestamp commands_known_until = 0;

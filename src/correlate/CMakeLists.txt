@@ -1,2 +1,2 @@
 callcap_add_module(correlate DEPENDS callcap_attribution callcap_fragment callcap_records callcap_signaling callcap_slicing absl::inlined_vector
-  TEST_DEPENDS callcap_index)
+  TEST_DEPENDS callcap_index callcap_rules)

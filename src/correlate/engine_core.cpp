@@ -366,6 +366,7 @@ void EngineCore::drain_cutter() {
   for (EmittedFragment& fragment : output.fragments) {
     fragment.origin.recording = tracker_->get_recording_evidence(
         from_proto(fragment.record.leg()),
+        get_slice_start(fragment.get_fact().slice()) + fragment.get_fact().first_packet_offset(),
         [this](const std::string& node) { return state_.coverage.get_source_watermark(node); });
     if (!state_.options.store_fragment && fragment.origin.rtp_routes.empty())
       fragment.origin.media_nodes = tracker_->list_media_nodes(from_proto(fragment.record.leg()));

@@ -135,7 +135,7 @@ RecordingDecision RuleSet::decide_recording(const RecordingEvidence& evidence, c
     decision.rule_id = rule_id;
     decision.is_uncertain = is_uncertain;
   };
-  bool is_complete = evidence.is_confirmed;
+  bool is_complete = evidence.is_confirmed && range.end < evidence.selectors_known_until;
   for (const RecordingSelector& selector : evidence.selectors) {
     is_complete &= selector.kind != Kind::kIncomplete;
     for (const pb::Rule* rule : find_rules(selector)) {

@@ -1,6 +1,7 @@
 #include "signaling/indirect_hops.h"
 
 #include "protocol/text.h"
+#include "signaling/recording_selection.h"
 
 namespace callcap::signaling {
 namespace {
@@ -115,8 +116,11 @@ void expect_indirect_hops(TrackerState& state, Leg& leg, const SipEvent& event) 
                });
       };
       if (std::ranges::any_of(owners, is_known_hop)) continue;
-      for (const AddressOwner* owner : owners)
-        state.add_expectation(leg, {.node = state.get_node_id(owner->node)}, owners);
+      for (const AddressOwner* owner : owners) {
+        const NodeId node = state.get_node_id(owner->node);
+        state.add_expectation(leg, {.node = node}, owners);
+        select_by_indirect_hop(state, leg, node, event.tag_hash);
+      }
     }
   }
 }

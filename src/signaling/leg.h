@@ -428,13 +428,27 @@ struct LegTableEntries {
   }
 };
 
+// A response to an initial INVITE can stem from further INVITEs that only its sender saw. The receiver adds
+// an entry, and the sender confirms it in an item that has its selectors.
+struct ResponseConfirmation {
+  uint64_t key = 0;
+  Timestamp time = 0;
+  bool is_confirmed = false;
+  // If not 0, the hash of the sender's name. It then confirms on request, because it may be unable to derive
+  // `key`: the hop is encrypted, or passes a host outside the cluster.
+  uint64_t node_key = 0;
+
+  void serialize(auto& archive) { archive(key, time, is_confirmed, node_key); }
+};
+
 // Equal in all legs of a call, on all its nodes, once recording_selection.h has propagated it.
 struct RecordingSelection {
   std::vector<RecordingSelector> selectors;
   bool is_confirmed = false;  // As in RecordingEvidence.
+  std::vector<ResponseConfirmation> confirmations;
 
-  bool is_empty() const { return selectors.empty() && !is_confirmed; }
-  void serialize(auto& archive) { archive(selectors, is_confirmed); }
+  bool is_empty() const { return selectors.empty() && !is_confirmed && confirmations.empty(); }
+  void serialize(auto& archive) { archive(selectors, is_confirmed, confirmations); }
 };
 
 // Maintained by recording_selection.h. It outlasts a reuse of the LegId, because the packets of the earlier

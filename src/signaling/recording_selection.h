@@ -9,6 +9,10 @@ namespace callcap::signaling {
 
 // `leg` has its numbers and its parent from `event`.
 void select_by_message(TrackerState& state, Leg& leg, const SipEvent& event);
+// For an offer or answer command. `tag_hash` is that of the callee's tag, or 0.
+void select_by_relay_command(TrackerState& state, Leg& leg, const Hop& hop, uint64_t tag_hash);
+// For a `node` that a header of a message names as a hop beyond a host outside the cluster.
+void select_by_indirect_hop(TrackerState& state, Leg& leg, NodeId node, uint64_t tag_hash);
 // Gives two linked legs the selectors of both.
 void share_selection(TrackerState& state, Leg& child, Leg& parent);
 
@@ -18,7 +22,7 @@ bool apply_peer_selection(TrackerState& state, Leg& leg, NodeId sender, const pb
 
 // See Tracker::get_recording_evidence.
 std::shared_ptr<const RecordingEvidence> make_recording_evidence(
-    const TrackerState& state, const LegId& id,
+    const TrackerState& state, const LegId& id, Timestamp time,
     const std::function<Timestamp(const std::string&)>& get_watermark);
 
 }  // namespace callcap::signaling

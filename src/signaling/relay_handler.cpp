@@ -12,6 +12,7 @@
 #include "signaling/leg_records.h"
 #include "signaling/linking.h"
 #include "signaling/previous_calls.h"
+#include "signaling/recording_selection.h"
 #include "signaling/session_instances.h"
 
 namespace callcap::signaling {
@@ -41,7 +42,8 @@ bool has_unannounced_port(const TrackerState& state, const Leg& leg, const std::
 // Gives each call on this node a gap for the present packet.
 void report_withheld_message(TrackerState& state) {
   pb::Loss& loss = state.output.losses.emplace_back();
-  *loss.mutable_range() = to_proto(TimeRange{state.now, state.now + 1});
+  // The first captured message of its call can follow it.
+  *loss.mutable_range() = to_proto(TimeRange{state.now, state.now + kOrderingMargin});
   loss.set_reason(get_gap_reason_name(GapReason::kIncompleteMessage));
 }
 
@@ -309,6 +311,8 @@ void RelayHandler::apply_command(Leg& leg, const RelayMessage& command, const Ho
   // Another node's bindings can have created the leg.
   leg.is_start_missed |= leg.start == 0 && command.operation == RelayOperation::kDelete;
   add_control_command(state_, leg, hop, command.call_id);
+  if (command.operation == RelayOperation::kOffer || command.operation == RelayOperation::kAnswer)
+    select_by_relay_command(state_, leg, hop, transaction.fork.tag_hash);
   leg.is_started_by_offer |=
       leg.start == state_.now && command.operation == RelayOperation::kOffer && other_tag.empty();
   for (const std::string& flag : command.flags) {

@@ -486,12 +486,13 @@ void Tracker::set_selector_filter(SelectorFilter filter) {
 }
 
 std::shared_ptr<const RecordingEvidence> Tracker::get_recording_evidence(
-    const LegId& leg, const std::function<Timestamp(const std::string&)>& get_watermark) const {
+    const LegId& leg, Timestamp time,
+    const std::function<Timestamp(const std::string&)>& get_watermark) const {
   const TrackerState& state = implementation_->get_state();
   // Without rules, no leg needs to be unpacked.
   const std::optional<LegOutline> outline = state.legs.find_outline(leg);
   if (!state.selector_filter.needs_confirmation() && !(outline && outline->has_selectors)) return nullptr;
-  return make_recording_evidence(state, leg, get_watermark);
+  return make_recording_evidence(state, leg, time, get_watermark);
 }
 
 void Tracker::report_isolation() {

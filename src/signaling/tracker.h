@@ -49,8 +49,9 @@ struct UnboundStream {
   Endpoint local;
   Endpoint remote;
   Timestamp start = 0;
-  LegId port_holder;               // See pb::UnboundStream.
-  bool has_ended_binding = false;  // Another call has just had the port. Only for streams of this node.
+  LegId port_holder;  // See pb::UnboundStream.
+  // The port has bindings, but none with a peer while the stream ran. Only for streams of this node.
+  bool has_only_other_bindings = false;
   bool has_silent_proxy =
       false;  // Its binding may be missing for that reason. Only for streams of this node.
 
@@ -125,10 +126,11 @@ class Tracker {
   std::vector<std::string> list_media_nodes(const LegId& leg);
   // See Engine::set_selector_filter.
   void set_selector_filter(SelectorFilter filter);
-  // Returns null if no recording rule can apply to `leg`. `get_watermark` returns the time until which a node
-  // has sent all its items.
+  // Returns null if no recording rule can apply to the packets of `leg` from `time` on. `get_watermark`
+  // returns the time until which a node has sent all its items.
   std::shared_ptr<const RecordingEvidence> get_recording_evidence(
-      const LegId& leg, const std::function<Timestamp(const std::string&)>& get_watermark) const;
+      const LegId& leg, Timestamp time,
+      const std::function<Timestamp(const std::string&)>& get_watermark) const;
   // See Engine::report_isolation.
   void report_isolation();
   // See Engine::set_admission.

@@ -68,7 +68,8 @@ std::vector<const UnboundStream*> list_unexplained_streams(TrackerState& state,
       return derived.binding.range.end > stream.start &&
              std::ranges::count(derived.deliveries, state.get_node_id(stream.node), &Delivery::node) != 0;
     };
-    if (std::ranges::none_of(bindings_by_port.at(stream.local), explains_stream))
+    if (stream.has_only_other_bindings ||
+        std::ranges::none_of(bindings_by_port.at(stream.local), explains_stream))
       unexplained_streams.push_back(&stream);
   }
   return unexplained_streams;
@@ -84,7 +85,7 @@ std::vector<DiscoveredAddress> match_unbound_streams(TrackerState& state,
   absl::flat_hash_map<IpAddress, std::vector<const UnboundStream*>> local_streams_by_host;
   for (const UnboundStream* stream : list_unexplained_streams(state, streams)) {
     if (stream->port_holder != LegId{}) continue;
-    if (!stream->has_ended_binding)
+    if (!stream->has_only_other_bindings)
       streams_by_port_and_host[{stream->local.port, stream->remote.address}].push_back(stream);
     if (stream->node == state.options.node && !stream->has_silent_proxy)
       local_streams_by_host[stream->remote.address].push_back(stream);
