@@ -22,8 +22,7 @@ A call must also count once, although any replica or lookup can seal it, later r
 | Wait for the oldest unsealed leg | Not built. It adds a minute of delay, and a returning sniffer publishes calls that no replica knew |
 | The writer's time, and a fence | Chosen. A reader can miss a record only if both replicas that it asked get it later. They notice that, and write it again |
 
-Rewriting every record that arrives late would repeat all calls of a replica's downtime. A replica that was down has served no reads, so the fence repeats none. Fences are in memory:
-a miss needs a record on one isolated replica, and a restart of both others before they seal the call themselves.
+Rewriting every record that arrives late would repeat all calls of a replica's downtime. A replica that was down has served no reads, so the fence repeats none. Fences are [in the journal](bugs/export-fence-lost-at-restart.md).
 
 ## Rollups
 

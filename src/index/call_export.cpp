@@ -188,21 +188,20 @@ Task<StatusOr<ExportPage>> read_export_page(NodeContext& context, QuorumClient& 
 
 Task<> rewrite_late_records(NodeContext& context, CallTable& table) {
   QuorumClient quorum(context, kIndexRpcTimeout);
-  std::vector<pb::Record> seals;
   while (true) {
     co_await sleep_until_tick(context, kReplicaTick);
-    std::ranges::move(table.take_late_seals(context.clock.get_time()), std::back_inserter(seals));
-    if (seals.empty()) continue;
+    table.reset_future_fences(context.clock.get_time());
+    if (!table.may_have_late_records()) continue;
+    StatusOr<std::vector<pb::Record>> seals =
+        co_await run_in_worker(context.loop, WorkerPool::kQuery, [&] { return table.list_late_seals(); });
+    if (!seals.ok() || seals->empty()) continue;
     std::vector<pb::Row> rows;
-    for (pb::Record& seal : seals) {
+    for (pb::Record& seal : *seals) {
       for (pb::CallRecordVersion& version : *seal.mutable_seal()->mutable_call_records())
         version.set_written_at(context.clock.get_time());
       rows.push_back(make_record_row(seal));
     }
-    const ShardFailures failures = co_await quorum.write_rows(std::move(rows));
-    std::erase_if(seals, [&](const pb::Record& seal) {
-      return !(get_leg_shard(from_proto(seal.leg())) & failures.shards);
-    });
+    co_await quorum.write_rows(std::move(rows));
   }
 }
 

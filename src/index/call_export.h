@@ -8,7 +8,8 @@
 // feed from that time. Both orders are the same on all replicas, so a cursor names no node.
 //
 // A record can reach a quorum after a reader has passed its time. Both replicas that the reader asked then
-// notice that by their fence, and write it again with the present time.
+// notice that by their fence, and write it again with the present time. A fence is in the journal before the
+// read is answered.
 namespace callcap {
 
 Task<StatusOr<ExportPage>> read_export_page(NodeContext& context, QuorumClient& quorum, ExportQuery query);

@@ -8,6 +8,12 @@
 namespace callcap {
 namespace {
 
+constexpr size_t kMaxLateSealCount = 1000;
+
+std::string make_fences_key() { return make_table_prefix(Table::kMetadata) + "export_fences"; }
+// The keys continue with a position in the feed.
+std::string make_late_record_prefix() { return make_table_prefix(Table::kMetadata) + "late_record/"; }
+
 Status read_shard_records(KeyValueStore& store, size_t shard, const pb::ReadCallRecordsRequest& request,
                           pb::ReadCallRecordsResponse& response) {
   const std::string prefix = make_series_prefix(shard, request.reads_feed() ? kFeedSeries : kRecordSeries);
@@ -44,7 +50,6 @@ struct CallTable::Update {
   RollupChanges rollup_changes;
   std::vector<Mutation> mutations;
   std::vector<KeyRange> erased_ranges;
-  std::vector<pb::Record> late_seals;
 };
 
 Status CallTable::open_table(Timestamp now) {
@@ -56,10 +61,13 @@ Status CallTable::open_table(Timestamp now) {
     RETURN_IF_ERROR(store_.write_batch({{Mutation::Kind::kPut, key, *value}}));
   }
   first_recorded_time_ = decode_key_integer(*value, 0);
+  ASSIGN_OR_RETURN(const std::optional<std::string> fences, store_.get_value(make_fences_key()));
+  for (size_t shard = 0; fences && shard < kShardCount; ++shard)
+    fences_[shard] = decode_key_integer(*fences, shard * sizeof(Timestamp));
   return absl::OkStatus();
 }
 
-void CallTable::add_rows(std::span<const RowView> rows) {
+void CallTable::add_rows(std::span<const RowView> rows, bool is_replayed) {
   const std::lock_guard lock(queue_mutex_);
   for (const RowView& row : rows) {
     std::string_view values = get_table(row.key) == Table::kLegs ? row.values : "";
@@ -67,7 +75,8 @@ void CallTable::add_rows(std::span<const RowView> rows) {
       const pb::Record::FactCase fact = read_record_header(*value).fact;
       if (fact != pb::Record::kSeal && fact != pb::Record::kDeletion) continue;
       const LegId leg = parse_leg_key(row.key);
-      append_value(added_values_[get_shard(leg.call_id_hash)][leg], *value);
+      append_value((is_replayed ? replayed_values_ : added_values_)[get_shard(leg.call_id_hash)][leg],
+                   *value);
     }
   }
 }
@@ -78,15 +87,20 @@ Status CallTable::apply_rows() {
 }
 
 Status CallTable::apply_added_rows() {
+  RETURN_IF_ERROR(apply_values(replayed_values_));
+  return apply_values(added_values_);
+}
+
+Status CallTable::apply_values(ValuesByShard& queue) {
   std::unique_lock lock(queue_mutex_);
-  const auto added_values = std::exchange(added_values_, {});
+  const auto added_values = std::exchange(queue, {});
   lock.unlock();
   Status status;
   for (const auto& [shard, legs] : added_values) {
     if (status.ok()) status = update_shard(shard, legs);
     if (status.ok()) continue;
     lock.lock();
-    for (const auto& [leg, values] : legs) added_values_[shard][leg] += values;
+    for (const auto& [leg, values] : legs) queue[shard][leg] += values;
     lock.unlock();
   }
   return status;
@@ -100,7 +114,6 @@ Status CallTable::update_shard(size_t shard, const std::map<LegId, std::string>&
   RETURN_IF_ERROR(write_mutations(shard, update.mutations, !update.rollup_changes.is_empty()));
   const std::lock_guard lock(queue_mutex_);
   std::ranges::move(update.erased_ranges, std::back_inserter(erased_ranges_));
-  std::ranges::move(update.late_seals, std::back_inserter(late_seals_));
   return absl::OkStatus();
 }
 
@@ -135,13 +148,12 @@ Status CallTable::update_leg(const LegId& leg, const std::string& added_values, 
   values += added_values;
   CallRecordVersions latest = list_row_versions(leg, values);
   for (const auto& [id, version] : affected) {
-    if (id.start >= expired_until_) RETURN_IF_ERROR(update_call(id, latest[id], values, update));
+    if (id.start >= expired_until_) RETURN_IF_ERROR(update_call(id, latest[id], update));
   }
   return absl::OkStatus();
 }
 
-Status CallTable::update_call(const ManifestId& id, const pb::CallRecordVersion& version,
-                              std::string_view row_values, Update& update) {
+Status CallTable::update_call(const ManifestId& id, const pb::CallRecordVersion& version, Update& update) {
   const size_t shard = get_shard(id.leg.call_id_hash);
   const std::string key = make_record_key(id);
   std::string value = version.has_content() ? version.SerializeAsString() : "";
@@ -157,17 +169,11 @@ Status CallTable::update_call(const ManifestId& id, const pb::CallRecordVersion&
     return absl::OkStatus();
   }
   update.mutations.push_back({Mutation::Kind::kPut, key, value});
-  update.mutations.push_back({Mutation::Kind::kPut, make_series_prefix(shard, kFeedSeries) +
-                                                        encode_key_integer(version.written_at()) +
-                                                        encode_record_position(id)});
+  const std::string position = encode_key_integer(version.written_at()) + encode_record_position(id);
+  update.mutations.push_back({Mutation::Kind::kPut, make_series_prefix(shard, kFeedSeries) + position});
   if (version.written_at() >= fences_[shard]) return absl::OkStatus();
-  for (pb::Record& seal : select_records(row_values, {pb::Record::kSeal})) {
-    if (std::ranges::count(seal.seal().call_records(), value, &pb::CallRecordVersion::SerializeAsString) == 0)
-      continue;
-    *seal.mutable_leg() = to_proto(id.leg);
-    update.late_seals.push_back(std::move(seal));
-    break;
-  }
+  update.mutations.push_back({Mutation::Kind::kPut, make_late_record_prefix() + position});
+  may_have_late_records_ = true;
   return absl::OkStatus();
 }
 
@@ -191,6 +197,7 @@ Status CallTable::remove_shards(ShardMask shards, const std::function<Status()>&
   const std::lock_guard update_lock(update_mutex_);
   for (const size_t shard : list_shards(shards)) {
     const std::lock_guard lock(queue_mutex_);
+    replayed_values_.erase(shard);
     added_values_.erase(shard);
     fences_[shard] = 0;
   }
@@ -207,22 +214,56 @@ bool CallTable::has_erased_ranges() const {
   return !erased_ranges_.empty();
 }
 
-std::vector<pb::Record> CallTable::take_late_seals(Timestamp now) {
-  // A fence in the future is from before a step back of cluster time, and would make every write late.
+Status CallTable::raise_fences(ShardMask shards, Timestamp fence, bool is_replayed) {
+  const std::lock_guard lock(update_mutex_);
+  const Status status = is_replayed ? apply_values(replayed_values_) : apply_added_rows();
+  // After an error, the rows that remain count as late.
+  for (const size_t shard : list_shards(shards)) fences_[shard] = std::max(fences_[shard].load(), fence);
+  RETURN_IF_ERROR(status);
+  std::string value;
+  for (const Timestamp shard_fence : fences_) value += encode_key_integer(shard_fence);
+  return store_.write_batch({{Mutation::Kind::kPut, make_fences_key(), value}});
+}
+
+void CallTable::reset_future_fences(Timestamp now) {
   for (std::atomic<Timestamp>& fence : fences_) {
     if (fence > now) fence = 0;
   }
-  const std::lock_guard lock(queue_mutex_);
-  return std::exchange(late_seals_, {});
+}
+
+StatusOr<std::vector<pb::Record>> CallTable::list_late_seals() {
+  const std::lock_guard lock(update_mutex_);
+  RETURN_IF_ERROR(apply_added_rows());
+  const std::string prefix = make_late_record_prefix();
+  std::vector<std::string> keys;
+  RETURN_IF_ERROR(store_.scan_range(make_prefix_range(prefix), [&](std::string_view key, std::string_view) {
+    keys.emplace_back(key);
+    return keys.size() < kMaxLateSealCount;
+  }));
+  may_have_late_records_ = !keys.empty();
+  std::vector<pb::Record> late_seals;
+  for (const std::string& key : keys) {
+    const ManifestId id = decode_record_position(key);
+    ASSIGN_OR_RETURN(const std::string values, read_row_(make_leg_key(id.leg)));
+    const pb::CallRecordVersion latest = list_row_versions(id.leg, values)[id];
+    std::vector<pb::Record> seals = select_records(values, {pb::Record::kSeal});
+    const auto seal =
+        std::ranges::find_if(seals, [value = latest.SerializeAsString()](const pb::Record& record) {
+          return std::ranges::count(record.seal().call_records(), value,
+                                    &pb::CallRecordVersion::SerializeAsString) != 0;
+        });
+    if (seal != seals.end() && latest.has_content() &&
+        latest.written_at() == static_cast<Timestamp>(decode_key_integer(key, prefix.size()))) {
+      *late_seals.emplace_back(std::move(*seal)).mutable_leg() = to_proto(id.leg);
+    } else {
+      RETURN_IF_ERROR(store_.write_batch({{Mutation::Kind::kDelete, key}}));
+    }
+  }
+  return late_seals;
 }
 
 StatusOr<pb::ReadCallRecordsResponse> CallTable::read_records(const pb::ReadCallRecordsRequest& request) {
-  {
-    const std::lock_guard lock(update_mutex_);
-    RETURN_IF_ERROR(apply_added_rows());
-    for (const size_t shard : list_shards(request.shards()))
-      fences_[shard] = std::max(fences_[shard].load(), request.fence());
-  }
+  RETURN_IF_ERROR(apply_rows());
   pb::ReadCallRecordsResponse response;
   for (const size_t shard : list_shards(request.shards()))
     RETURN_IF_ERROR(read_shard_records(store_, shard, request, response));

@@ -20,8 +20,8 @@ class CallTable {
 
   Status open_table(Timestamp now);
   // Takes note of new values. The caller then makes them visible to the RowReader before it adds further
-  // ones.
-  void add_rows(std::span<const RowView> rows);
+  // ones. `is_replayed` is true for the values from the journal of an earlier process.
+  void add_rows(std::span<const RowView> rows, bool is_replayed = false);
   // Applies the added rows. It must precede the storing of a tombstone, which erases the seals that name the
   // records.
   Status apply_rows();
@@ -34,8 +34,14 @@ class CallTable {
   // As in RowTable.
   std::vector<KeyRange> take_erased_ranges();
   bool has_erased_ranges() const;
-  // Returns the seals whose records have arrived behind the fence of a reader.
-  std::vector<pb::Record> take_late_seals(Timestamp now);
+  // From now on, a record of `shards` with a `written_at` before `fence` is late. The caller then writes
+  // that to the journal. If `is_replayed`, the fence precedes the rows that this process has received.
+  Status raise_fences(ShardMask shards, Timestamp fence, bool is_replayed = false);
+  // Resets the fences after `now`. They are from before a step back of cluster time.
+  void reset_future_fences(Timestamp now);
+  bool may_have_late_records() const { return may_have_late_records_; }
+  // Returns seals whose records are late. A record stays late until its row has a later version.
+  StatusOr<std::vector<pb::Record>> list_late_seals();
 
   StatusOr<pb::ReadCallRecordsResponse> read_records(const pb::ReadCallRecordsRequest& request);
   Status scan_rollups(ShardMask shards, RollupScan& scan);
@@ -44,14 +50,15 @@ class CallTable {
 
  private:
   struct Update;
+  using ValuesByShard = std::map<size_t, std::map<LegId, std::string>>;
 
   // These require `update_mutex_`.
   Status apply_added_rows();
+  Status apply_values(ValuesByShard& queue);
   Status update_shard(size_t shard, const std::map<LegId, std::string>& added_values);
   Status write_mutations(size_t shard, const std::vector<Mutation>& mutations, bool changes_rollups);
   Status update_leg(const LegId& leg, const std::string& added_values, Update& update);
-  Status update_call(const ManifestId& id, const pb::CallRecordVersion& version, std::string_view row_values,
-                     Update& update);
+  Status update_call(const ManifestId& id, const pb::CallRecordVersion& version, Update& update);
 
   KeyValueStore& store_;
   RowReader read_row_;
@@ -59,14 +66,15 @@ class CallTable {
 
   std::mutex update_mutex_;
   std::array<std::atomic<Timestamp>, kShardCount> fences_{};  // Raised only with `update_mutex_`.
+  std::atomic<bool> may_have_late_records_ = true;
   Timestamp expired_until_ = 0;
   // A query must see the rollups of a shard, and their position, in one state.
   std::array<std::shared_mutex, kShardCount> rollup_mutexes_;
 
-  mutable std::mutex queue_mutex_;                               // It is never held during I/O.
-  std::map<size_t, std::map<LegId, std::string>> added_values_;  // By shard.
+  mutable std::mutex queue_mutex_;  // It is never held during I/O.
+  ValuesByShard replayed_values_;
+  ValuesByShard added_values_;
   std::vector<KeyRange> erased_ranges_;
-  std::vector<pb::Record> late_seals_;
 };
 
 }  // namespace callcap

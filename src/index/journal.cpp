@@ -37,14 +37,13 @@ void write_frame(ByteWriter& writer, std::string_view batch) {
 
 // Removes the first frame from `frames` if it is intact, and returns its batch.
 std::optional<std::string_view> take_frame(ByteView& frames) {
-  constexpr uint8_t kRowsTag = 0x0a;
-  constexpr uint8_t kWriteMarkTag = 0x10;
+  // Of the fields `rows`, `write_mark`, `previous_file_id` and `export_fence`.
+  constexpr std::array<uint8_t, 4> kFirstTags = {0x0a, 0x10, 0x18, 0x70};
   ByteReader reader(frames);
   const auto checksum = reader.read_fixed<uint32_t>();
   const ByteView batch = reader.read_sized_bytes();
   // The tag spares most checksums in the search for the frame after a damaged one.
-  if (reader.has_failed() ||
-      (!batch.empty() && batch[0] != kRowsTag && batch[0] != kWriteMarkTag && !is_header(as_text(batch))) ||
+  if (reader.has_failed() || (!batch.empty() && std::ranges::count(kFirstTags, batch[0]) == 0) ||
       compute_crc32c(batch, kChecksumSeed) != checksum)
     return std::nullopt;
   frames = reader.get_remaining();

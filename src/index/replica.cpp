@@ -209,6 +209,30 @@ Task<StatusOr<pb::WriteRowsResponse>> Replica::answer_write(pb::WriteRowsRequest
   co_return response;
 }
 
+Task<StatusOr<pb::ReadCallRecordsResponse>> Replica::answer_call_records(pb::ReadCallRecordsRequest request) {
+  // The rows with which a replica catches up are not late.
+  request.set_shards(request.shards() & current_shards_);
+  CO_RETURN_IF_ERROR(co_await raise_export_fences(request.shards(), request.fence()));
+  CO_ASSIGN_OR_RETURN(pb::ReadCallRecordsResponse response,
+                      co_await answer_query(request.epoch(), WorkerPool::kQuery,
+                                            [&] { return rows_.get_call_table().read_records(request); }));
+  response.mutable_state()->set_current_shards(response.state().current_shards() & request.shards());
+  co_return response;
+}
+
+Task<Status> Replica::raise_export_fences(ShardMask shards, Timestamp fence) {
+  // The tables get the fence first, because the journal is trimmed once they are synced.
+  const Status status = co_await run_in_worker(
+      context_.loop, WorkerPool::kQuery, [&] { return rows_.get_call_table().raise_fences(shards, fence); });
+  check_corruption(status);
+  CO_RETURN_IF_ERROR(status);
+  pb::RowBatch batch;
+  batch.set_export_fence(fence);
+  batch.set_export_fence_shards(shards);
+  const std::vector<std::string> batches = {batch.SerializeAsString()};
+  co_return co_await write_batches(batches);
+}
+
 Task<StatusOr<pb::ListDigestsResponse>> Replica::answer_listing(pb::ListDigestsRequest request) {
   if (is_salvaging()) co_return absl::AbortedError(kSalvageMessage);
   const uint64_t epoch = get_layout()->map.epoch();
@@ -230,10 +254,7 @@ void Replica::register_query_handlers() {
   register_rpc(network, kSearchCalls,
                [this](pb::SearchRequest request) { return answer_search(std::move(request)); });
   register_rpc(network, kReadCallRecords, [this](pb::ReadCallRecordsRequest request) {
-    // The rows with which a replica catches up are not late.
-    request.set_shards(request.shards() & current_shards_);
-    return answer_query(request.epoch(), WorkerPool::kQuery,
-                        [this, request] { return rows_.get_call_table().read_records(request); });
+    return answer_call_records(std::move(request));
   });
   register_rpc(network, kReadRollups,
                [this](pb::ReadRollupsRequest request) { return answer_rollups(std::move(request)); });

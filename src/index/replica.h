@@ -76,6 +76,8 @@ class Replica {
   Task<StatusOr<pb::WriteRowsResponse>> answer_write(pb::WriteRowsRequest request);
   Task<StatusOr<pb::SearchResponse>> answer_search(pb::SearchRequest request);
   Task<StatusOr<pb::ReadRollupsResponse>> answer_rollups(pb::ReadRollupsRequest request);
+  Task<StatusOr<pb::ReadCallRecordsResponse>> answer_call_records(pb::ReadCallRecordsRequest request);
+  Task<Status> raise_export_fences(ShardMask shards, Timestamp fence);
   Task<StatusOr<pb::ListDigestsResponse>> answer_listing(pb::ListDigestsRequest request);
   Timestamp get_retention_horizon() const;
   pb::ReplicaState make_state(uint64_t request_epoch);

@@ -70,21 +70,25 @@ StatusOr<pb::RepairProgress> RowStore::replay_journal(Timestamp now) {
   const Journal::End known_end{progress.journal_file_id(), progress.journal_file_size()};
   ASSIGN_OR_RETURN(
       const Journal::Damage damage,
-      journal_.replay_files(first_required_id, last_replayed_file_id_, known_end,
-                            [&](std::string_view batch, Timestamp file_id, bool follows_damage) {
-                              std::vector<RowView> rows;
-                              append_batch_rows(rows, batch);
-                              apply_rows(rows, file_id, std::min(file_id, now));
-                              const auto mark = parse_message<pb::RowBatch>(rows.empty() ? batch : "");
-                              if (mark.write_mark() == 0) return;
-                              replayed_write_mark_ = follows_damage ? kLostWritesMark : mark.write_mark();
-                              progress.set_replayed_write_mark(
-                                  std::max(progress.replayed_write_mark(), mark.write_mark()));
-                              merge_first_write_time(progress, mark.first_write_time());
-                              if (mark.first_write_time() > progress.first_write_time()) return;
-                              progress.set_saved_retention_horizon(
-                                  std::max(progress.saved_retention_horizon(), mark.retention_horizon()));
-                            }));
+      journal_.replay_files(
+          first_required_id, last_replayed_file_id_, known_end,
+          [&](std::string_view batch, Timestamp file_id, bool follows_damage) {
+            std::vector<RowView> rows;
+            append_batch_rows(rows, batch);
+            apply_rows(rows, file_id, std::min(file_id, now));
+            const auto mark = parse_message<pb::RowBatch>(rows.empty() ? batch : "");
+            // After an error of the tables, the fence is still in memory.
+            if (mark.export_fence() != 0)
+              calls_.raise_fences(mark.export_fence_shards(), mark.export_fence(), /*is_replayed=*/true)
+                  .IgnoreError();
+            if (mark.write_mark() == 0) return;
+            replayed_write_mark_ = follows_damage ? kLostWritesMark : mark.write_mark();
+            progress.set_replayed_write_mark(std::max(progress.replayed_write_mark(), mark.write_mark()));
+            merge_first_write_time(progress, mark.first_write_time());
+            if (mark.first_write_time() > progress.first_write_time()) return;
+            progress.set_saved_retention_horizon(
+                std::max(progress.saved_retention_horizon(), mark.retention_horizon()));
+          }));
   corrupt_journal_times_.add_ranges(damage.corrupt_times);
 
   for (pb::RepairCursor& cursor : *progress.mutable_cursors()) {
@@ -116,7 +120,7 @@ void RowStore::apply_rows(std::span<const RowView> rows, Timestamp journal_file_
         rows.subspan(offset, std::min(kGroupRowCount, rows.size() - offset));
     const std::lock_guard lock(buffering_mutex_);
     unsealed_legs_.apply_rows(group, now);
-    calls_.add_rows(group);
+    calls_.add_rows(group, /*is_replayed=*/journal_file_id <= last_replayed_file_id_);
     buffer_.add_rows(group, journal_file_id, now);
     ShardMask shards = 0;
     for (const RowView& row : group) {

@@ -122,25 +122,75 @@ TEST_F(CallExportTest, FollowerMissesNothingThroughFailuresAndShardMoves) {
   }
 }
 
-TEST_F(CallExportTest, RecordThatReachesAQuorumBehindTheCursorIsWrittenAgain) {
-  start_with_edge();
-  const TestLeg leg = make_leg("call");
-  pb::Record seal = make_record(leg.get_id(), "", leg.start);
-  seal.mutable_seal()->set_sealed_at(cluster->get_time());
-  pb::CallRecordVersion& version = *seal.mutable_seal()->add_call_records();
-  version.set_start(leg.start);
-  version.set_written_at(cluster->get_time());
-  version.mutable_content()->add_call_ids("call");
-  write_to_first_replica({seal});
-  cluster->set_node_isolated("index1", true);
-  cluster->run_for(kMinute);
-  ExportQuery query{.follows = true};
-  EXPECT_THAT(export_call_ids(query), IsEmpty());
+// The record of a call is only on index1, which is isolated, and a follower has passed its time.
+class LateRecordTest : public CallRecordFixture {
+ protected:
+  void SetUp() override {
+    start_with_edge();
+    const TestLeg leg = make_leg("call");
+    seal = make_record(leg.get_id(), "", leg.start);
+    seal.mutable_seal()->set_sealed_at(cluster->get_time());
+    pb::CallRecordVersion& version = *seal.mutable_seal()->add_call_records();
+    version.set_start(leg.start);
+    version.set_written_at(cluster->get_time());
+    version.mutable_content()->add_call_ids("call");
+    write_to_first_replica({seal});
+    cluster->set_node_isolated("index1", true);
+    cluster->run_for(kMinute);
+    EXPECT_THAT(export_call_ids(query), IsEmpty());
+  }
 
-  cluster->set_node_isolated("index1", false);
-  for (const char* replica : {"index2", "index3"}) cluster->set_link_blocked("index1", replica, false);
-  cluster->run_for(kMinute);
-  EXPECT_THAT(export_call_ids(query), ElementsAre("call"));
+  void reconnect_first_replica() {
+    cluster->set_node_isolated("index1", false);
+    for (const char* replica : {"index2", "index3"}) cluster->set_link_blocked("index1", replica, false);
+  }
+
+  void restart_other_replicas() {
+    for (const char* replica : {"index2", "index3"}) get_node(replica).lose_power();
+    for (const char* replica : {"index2", "index3"}) get_node(replica).start_process();
+  }
+
+  void expect_exported_call() {
+    cluster->run_for(kMinute);
+    EXPECT_THAT(export_call_ids(query), ElementsAre("call"));
+    cluster->run_for(kMinute);
+    EXPECT_THAT(export_call_ids(query), IsEmpty());
+  }
+
+  pb::Record seal;
+  ExportQuery query{.follows = true};
+};
+
+TEST_F(LateRecordTest, IsWrittenAgainOnceItReachesAQuorum) {
+  reconnect_first_replica();
+  expect_exported_call();
+}
+
+TEST_F(LateRecordTest, IsExportedAfterBothOtherReplicasRestart) {
+  restart_other_replicas();
+  reconnect_first_replica();
+  expect_exported_call();
+}
+
+TEST_F(LateRecordTest, IsExportedAfterBothOtherReplicasRestartWithoutTheJournalOfTheRead) {
+  cluster->run_for(kHour);
+  restart_other_replicas();
+  reconnect_first_replica();
+  expect_exported_call();
+}
+
+TEST_F(LateRecordTest, IsExportedIfBothOtherReplicasRestartAsItArrives) {
+  pb::RowBatch batch;
+  *batch.add_rows() = make_record_row(seal);
+  pb::WriteRowsRequest request;
+  request.add_batches(batch.SerializeAsString());
+  for (const char* replica : {"index2", "index3"}) {
+    call_replica(replica, kWriteRows, request);
+    get_node(replica).lose_power();
+  }
+  for (const char* replica : {"index2", "index3"}) get_node(replica).start_process();
+  reconnect_first_replica();
+  expect_exported_call();
 }
 
 TEST_F(CallExportTest, DeletedCallIsGoneAtOnceAlsoIfAReplicaMissedTheDeletion) {
