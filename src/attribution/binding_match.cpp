@@ -228,8 +228,13 @@ bool is_abandoned(const RangeContext& context, const BindingMatch& older, const 
   const bool can_be_translated = newer.address == AddressMatch::kHost && newer.has_local_address() &&
                                  newer.phase == Phase::kActive &&
                                  starts_with_binding(context, *newer.binding);
+  // The capture can lack the answer from which the offerer has learned the port.
+  const bool can_lack_answer = newer.address == AddressMatch::kHost && !newer.binding->has_local() &&
+                               newer.phase == Phase::kActive &&
+                               context.run_start > newer.binding->range.start;
   if (older.has_both_addresses() && !newer.has_both_addresses() && !can_complete_pair(context, newer) &&
-      !can_be_translated && !(is_reassignment(older, newer) && newer.phase == Phase::kActive))
+      !can_lack_answer && !can_be_translated &&
+      !(is_reassignment(older, newer) && newer.phase == Phase::kActive))
     return false;
   const MediaBinding& binding = *older.binding;
   if (older.address == AddressMatch::kPeerOnly && !newer.binding->has_address(context.key.destination))
@@ -357,8 +362,10 @@ MediaActivity find_media_activity(const RangeContext& context, const MediaBindin
         !other->find_range(context.start).verdict.is_attributed_to(binding.call)) {
       continue;
     }
-    activity.last_time =
-        std::max(activity.last_time, find_last_call_time(*other, context.start, binding.call));
+    const Timestamp last_time = find_last_call_time(*other, context.start, binding.call);
+    activity.last_time = std::max(activity.last_time, last_time);
+    activity.is_concurrent |=
+        last_time > context.start + kTimeTolerance && other->first_time < context.run_end + kMaxReactionTime;
   }
   activity.is_running = activity.last_time > context.start + kTimeTolerance;
   return activity;

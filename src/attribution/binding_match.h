@@ -53,8 +53,9 @@ Timestamp find_last_call_time(const StreamHistory& stream, Timestamp time, const
 
 // What other RTP streams show about a call's use of the local address of one binding.
 struct MediaActivity {
-  bool is_running = false;  // One continues after the start of the range.
-  Timestamp last_time = 0;  // Of the call's last packet since the binding started, or 0.
+  bool is_running = false;     // One continues after the start of the range.
+  bool is_concurrent = false;  // One of those starts before the range's run ends.
+  Timestamp last_time = 0;     // Of the call's last packet since the binding started, or 0.
 };
 MediaActivity find_media_activity(const RangeContext& context, const MediaBinding& binding);
 

@@ -290,7 +290,13 @@ bool is_sent_by_call_with_unknown_peer(const BindingMatches& matches, const Bind
 // True if the call of `matches` goes on, and no call is known or missing that obtained their port after it.
 bool keeps_former_port(const RangeContext& context, const BindingMatches& matches) {
   return std::ranges::any_of(matches, [&](const BindingMatch& match) {
+    // The index can give a later relay session to another call.
+    const auto is_of_later_session = [&](const MediaBinding* other) {
+      return TimeRange{match.binding->range.end, context.start}.contains(other->call.session_start);
+    };
     return match.address >= AddressMatch::kHost &&
+           std::ranges::none_of(context.bindings.list_call_bindings(match.binding->call),
+                                is_of_later_session) &&
            context.find_last_use_time(*match.binding) > context.start + kTimeTolerance &&
            context.coverage.has_all_bindings({match.binding->range.end, context.start + kTimeTolerance});
   });
@@ -406,6 +412,25 @@ Verdict make_withheld_verdict(const RangeEvidence& evidence, const Decision& dec
   return verdict;
 }
 
+// The capture can lack every SDP with one port of a call. Adds as candidates the calls that own RTP which
+// starts together with the range's run, between the same addresses.
+void add_flow_owners(const RangeContext& context, Verdict& withheld) {
+  if (withheld.get_kind() == Ownership::Kind::kForeign) return;
+  for (const StreamHistory* other : context.list_flow_streams()) {
+    if (other->key.kind != StreamKind::kRtp ||
+        std::abs(other->first_time - context.run_start) > kMaxDirectionSkew ||
+        (other != &context.stream && other->key.source != context.key.destination))
+      continue;
+    const Verdict& verdict = other->find_range(context.run_start + kMaxDirectionSkew).verdict;
+    if (!verdict.is_captured()) continue;
+    Ownership ownership = withheld.get_ownership();
+    ownership.add_candidate(verdict.get_call().leg);
+    const bool has_unknown_candidate = withheld.has_unknown_candidate;
+    withheld = Verdict(ownership.kind, std::move(ownership.candidates));
+    withheld.has_unknown_candidate = has_unknown_candidate;
+  }
+}
+
 bool lacks_only_watermarks(RangeEvidence evidence) {
   return evidence.source == SourceKind::kNone &&
          std::exchange(evidence.completeness, Completeness::kAllNodes) != Completeness::kAllNodes &&
@@ -423,10 +448,10 @@ Evaluation weigh_evidence(const RangeContext& context) {
     evaluation.awaits_upstream = false;
   } else {
     evaluation.verdict = make_withheld_verdict(evaluation.evidence, decision, source.ownership);
+    if (context.is_rtp()) add_flow_owners(context, evaluation.verdict);
     const bool is_unrelated = evaluation.verdict.get_kind() == Ownership::Kind::kUnknown;
     evaluation.awaits_upstream &= !is_unrelated || context.key.has_ssrc() || context.range.has_sent_request;
-    evaluation.awaits_all_nodes =
-        context.coverage.can_ask_all_nodes() && lacks_only_watermarks(evaluation.evidence);
+    evaluation.awaits_all_nodes = lacks_only_watermarks(evaluation.evidence);
     const auto is_recent = [&](const BindingMatch& match) {
       return match.binding->range.end > context.now - kAnswerWindow || match.binding->hep.is_copy();
     };

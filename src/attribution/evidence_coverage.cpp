@@ -21,12 +21,15 @@ constexpr Duration kRequestTimeout = 30 * kSecond;
 void EvidenceCoverage::add_update(const pb::PeerUpdate& update) {
   Source& source = sources_[update.sender()];
   source.role_deadline = 0;
+  source.is_unrelated &= !update.is_periodic() && update.signaling().empty() && update.media().empty();
   // A node that has lost its state keeps its role.
   if (source.role != pb::PeerUpdate::PROXY && update.role() != pb::PeerUpdate::UNDETERMINED)
     source.role = update.is_periodic() ? pb::PeerUpdate::PROXY : update.role();
   add_hole(source, {source.watermark, update.previous_watermark()});
   for (const pb::TimeRange& loss : update.signaling_losses()) add_hole(source, from_proto(loss));
-  for (const pb::TimeRange& omission : update.omissions()) peer_omissions_.add_range(from_proto(omission));
+  for (const pb::TimeRange& omission : update.omissions())
+    source.is_unrelated ? add_hole(source, from_proto(omission))
+                        : peer_omissions_.add_range(from_proto(omission));
   // The next tick accounts for idle sources, of which all can answer at once.
   const bool can_change_earliest = source.is_periodic != update.is_periodic() ||
                                    (source.is_periodic && source.watermark == earliest_watermark_);
@@ -160,8 +163,12 @@ bool EvidenceCoverage::has_bindings_in_scope(const TimeRange& range) const {
 }
 
 bool EvidenceCoverage::covers_all_nodes(const TimeRange& range) const {
-  return can_ask_all_nodes_ && has_all_bindings(range) &&
-         std::ranges::all_of(sources_, [&](const auto& entry) { return entry.second.covers_range(range); });
+  return has_all_bindings(range) && std::ranges::all_of(sources_, [&](const auto& entry) {
+           const Source& source = entry.second;
+           const auto covers_copies = [&](const auto& sender) { return sender.second.covers_range(range); };
+           return source.covers_range(range) &&
+                  (!source.is_unrelated || std::ranges::all_of(source.hep_coverage, covers_copies));
+         });
 }
 
 bool EvidenceCoverage::covers_nodes(FailureScope::Nodes nodes, const TimeRange& range) const {
@@ -189,7 +196,8 @@ void EvidenceCoverage::request_binding_watermark(const MediaBinding& binding, Ti
     requested_sources_.insert(binding.route_node);
 }
 
-std::set<std::string> EvidenceCoverage::take_watermark_requests(Timestamp now) {
+EvidenceCoverage::WatermarkRequests EvidenceCoverage::take_watermark_requests(Timestamp now) {
+  WatermarkRequests requests{std::exchange(requested_sources_, {})};
   const Timestamp all_node_time = std::exchange(requested_all_node_time_, 0);
   const Timestamp media_node_time = std::max(std::exchange(requested_media_node_time_, 0), all_node_time);
   const Timestamp idle_time = std::max(std::exchange(requested_time_, 0), media_node_time);
@@ -205,10 +213,14 @@ std::set<std::string> EvidenceCoverage::take_watermark_requests(Timestamp now) {
           source.request_time + kRequestTimeout > now)
         continue;
       source.request_time = now;
-      requested_sources_.insert(name);
+      if (source.is_unrelated) {
+        requests.other_nodes.push_back(name);
+      } else {
+        requests.sources.insert(name);
+      }
     }
   }
-  return std::exchange(requested_sources_, {});
+  return requests;
 }
 
 }  // namespace callcap

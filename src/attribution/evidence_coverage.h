@@ -22,6 +22,10 @@ class EvidenceCoverage {
   // `node` counts as an idle proxy until it states its role, for some minutes at most. The caller asks it for
   // an update at `now`.
   void expect_source(const std::string& node, Timestamp now);
+  // `node` is in another site. Until it sends an item or periodic watermarks, only covers_all_nodes needs it.
+  void expect_remote_source(const std::string& node) {
+    sources_.try_emplace(node, Source{.is_unrelated = true});
+  }
   // `node` has sent a binding.
   void add_binding_source(const std::string& node);
   FailureScope& get_scope() { return scope_; }
@@ -84,9 +88,6 @@ class EvidenceCoverage {
   bool has_bindings_in_scope(const TimeRange& range) const;
   // The same for all sniffers of the cluster.
   bool covers_all_nodes(const TimeRange& range) const;
-  // True if every sniffer is a source, and they are few enough to ask them all for their watermarks.
-  bool can_ask_all_nodes() const { return can_ask_all_nodes_; }
-  void set_can_ask_all_nodes(bool value) { can_ask_all_nodes_ = value; }
 
   // These state that an evaluation lacks coverage until `time`: of `binding`, or of all bindings.
   void request_binding_watermark(const MediaBinding& binding, Timestamp time);
@@ -99,15 +100,18 @@ class EvidenceCoverage {
   void request_all_node_watermarks(Timestamp time) {
     requested_all_node_time_ = std::max(requested_all_node_time_, time);
   }
-  // Returns the sources to ask, because they send no watermark by themselves. Call it in the tick of the
-  // requests.
-  std::set<std::string> take_watermark_requests(Timestamp now);
+  // The sources to ask, because they send no watermark by themselves.
+  struct WatermarkRequests {
+    std::set<std::string> sources;
+    std::vector<std::string> other_nodes;  // See expect_remote_source.
+  };
+  // Call it in the tick of the requests.
+  WatermarkRequests take_watermark_requests(Timestamp now);
 
   void serialize(auto& archive) {
     archive(sources_, local_signaling_losses_, local_media_losses_, media_silences_, backlog_, scope_,
             earliest_unused_watermark_, earliest_watermark_, earliest_idle_watermark_, last_hole_end_,
-            local_hep_coverage_, common_hep_coverage_, hidden_hep_delays_, can_ask_all_nodes_,
-            local_omissions_, peer_omissions_);
+            local_hep_coverage_, common_hep_coverage_, hidden_hep_delays_, local_omissions_, peer_omissions_);
   }
 
  private:
@@ -121,17 +125,18 @@ class EvidenceCoverage {
     Timestamp role_deadline = 0;  // If not 0, it has not stated its role.
     Timestamp request_time = 0;
     HepCoverageBySender hep_coverage;
+    bool is_unrelated = false;  // See expect_remote_source.
 
     bool covers_range(const TimeRange& range) const {
       return watermark >= range.end && !holes.overlaps(range);
     }
     // If true, it can be the only source of a binding.
-    bool may_forward_sip() const { return role != pb::PeerUpdate::MEDIA; }
+    bool may_forward_sip() const { return role != pb::PeerUpdate::MEDIA && !is_unrelated; }
     bool is_idle() const { return may_forward_sip() && !is_periodic; }
     bool is_unused() const { return is_idle() && role == pb::PeerUpdate::UNDETERMINED && role_deadline == 0; }
     void serialize(auto& archive) {
       archive(has_sent_binding, role_deadline);
-      archive(watermark, holes, is_periodic, role, request_time, hep_coverage);
+      archive(watermark, holes, is_periodic, role, request_time, hep_coverage, is_unrelated);
     }
   };
 
@@ -156,7 +161,6 @@ class EvidenceCoverage {
   // What the HEP senders of this node and of the sources that can forward SIP all cover.
   HepCoverage common_hep_coverage_{kMaxTimestamp};
   LossHistory hidden_hep_delays_;
-  bool can_ask_all_nodes_ = false;
   std::set<std::string> requested_sources_;
   Timestamp requested_time_ = 0;
   Timestamp requested_media_node_time_ = 0;

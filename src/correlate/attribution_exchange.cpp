@@ -225,7 +225,9 @@ void Attributor::send_attribution(const Stream& stream, size_t first_range_index
 }
 
 void Attributor::send_watermark_requests() {
-  for (const std::string& node : state_.coverage.take_watermark_requests(state_.now)) {
+  const EvidenceCoverage::WatermarkRequests requests = state_.coverage.take_watermark_requests(state_.now);
+  for (const std::string& node : requests.other_nodes) state_.peer_updates[node].set_requests_watermark(true);
+  for (const std::string& node : requests.sources) {
     pb::MediaItem request;
     request.mutable_request()->set_is_watermark_only(true);
     // Release 0.3.0 takes it for a request for a stream, and answers only if that is recent.

@@ -7,8 +7,6 @@ namespace {
 
 constexpr Duration kDestinationTimeout = 30 * kSecond;
 constexpr Duration kLossRepetitionTime = 10 * kSecond;
-// In a larger cluster, some node is always down.
-constexpr size_t kMaxPolledNodeCount = 64;
 
 }  // namespace
 
@@ -27,7 +25,7 @@ void WatermarkSender::add_omission(const TimeRange& range) {
 }
 
 void WatermarkSender::add_peer_update(const pb::PeerUpdate& update) {
-  if (update.previous_watermark() == 0 && is_site_peer(update.sender()))
+  if (update.requests_watermark() || (update.previous_watermark() == 0 && is_site_peer(update.sender())))
     state_.peer_updates.try_emplace(update.sender());
 }
 
@@ -41,16 +39,16 @@ bool WatermarkSender::is_site_peer(const std::string& node) const {
 
 void WatermarkSender::announce_role() {
   const bool is_new_role = std::exchange(announced_role_, role_) != role_;
-  const auto& sites = state_.topology->get_sites();
-  size_t peer_count = 0;
-  for (const auto& [node, site] : sites) {
-    if (!is_site_peer(node)) continue;
-    ++peer_count;
+  if (!state_.options.expects_site_peers) return;
+  for (const auto& [node, site] : state_.topology->get_sites()) {
+    if (node == state_.options.node) continue;
+    if (!is_site_peer(node)) {
+      state_.coverage.expect_remote_source(node);
+      continue;
+    }
     state_.coverage.expect_source(node, state_.now);
     if (is_new_role || !last_watermarks_.contains(node)) state_.peer_updates.try_emplace(node);
   }
-  state_.coverage.set_can_ask_all_nodes(!state_.options.expects_site_peers ||
-                                        (sites.size() <= std::min(peer_count + 1, kMaxPolledNodeCount)));
 }
 
 void WatermarkSender::queue_watermarks() {

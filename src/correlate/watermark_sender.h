@@ -18,7 +18,7 @@ class WatermarkSender {
   void add_local_binding();
   // See TrackerOutput::omissions.
   void add_omission(const TimeRange& range);
-  // Answers the first update of another node's engine, which does not know this node's role.
+  // Answers a request, and the first update of another node's engine, which does not know this node's role.
   void add_peer_update(const pb::PeerUpdate& update);
   // Call it every second.
   void queue_watermarks();

@@ -41,6 +41,7 @@ void absorb_update(const pb::QueuedPeerUpdate& previous, pb::QueuedPeerUpdate& n
   next.set_batch_sequence(previous.batch_sequence());
   pb::PeerUpdate& update = *next.mutable_update();
   update.set_previous_watermark(previous.update().previous_watermark());
+  update.set_requests_watermark(update.requests_watermark() || previous.update().requests_watermark());
   RangeSet losses;
   for (const pb::PeerUpdate* source : {&previous.update(), &next.update()}) {
     for (const pb::TimeRange& loss : source->signaling_losses()) losses.add_range(from_proto(loss));
@@ -94,9 +95,12 @@ void PeerOutbox::send_updates(std::vector<pb::QueuedPeerUpdate> updates) {
     if (channel.updates.empty()) {
       busy_channels_.emplace(destination, &channel);
       channel.is_urgent = channel.is_periodic;
+      channel.is_optional = true;
     }
     channel.is_periodic = update.update().is_periodic();
     channel.is_urgent |= channel.is_periodic || has_evidence(update.update());
+    channel.is_optional &=
+        update.update().requests_watermark() && !channel.is_urgent && !has_items(update.update());
     channel.next_idle_retry_time = 0;
     // Otherwise the watermarks of a long partition would displace its bindings.
     if (channel.is_retrying &&
@@ -185,7 +189,7 @@ Task<bool> PeerOutbox::send_request(Channel& channel, size_t size_limit) {
     response = co_await context_.peers.call_rpc(node, kDeliverPeerUpdates, request, kRequestTimeout);
   }
   if (response.ok()) last_acknowledgement_time_ = context_.loop.get_monotonic_time();
-  sites_.add_result(node, response.status());
+  if (response.ok() || !channel.is_optional) sites_.add_result(node, response.status());
   while (response.ok() && channel.first_number < end_number) remove_first_update(channel);
   if (absl::IsFailedPrecondition(response.status()) && !request.updates().empty()) {
     channel.last_received_number = std::max(channel.last_received_number, end_number - 1);
@@ -223,7 +227,9 @@ bool PeerOutbox::is_isolated() const {
 }
 
 bool PeerOutbox::has_unreachable_peer() const {
-  return std::ranges::any_of(busy_channels_, [](const auto& entry) { return entry.second->is_retrying; });
+  return std::ranges::any_of(busy_channels_, [](const auto& entry) {
+    return entry.second->is_retrying && !entry.second->is_optional;
+  });
 }
 
 void PeerOutbox::report_status(pb::NodeStatus& status) const {

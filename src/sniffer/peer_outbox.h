@@ -62,6 +62,8 @@ class PeerOutbox {
     bool is_periodic = false;  // As the latest update.
     // The receiver can be waiting for one of the updates without asking, which would add a new one.
     bool is_urgent = false;
+    // The updates only request a watermark from another site, whose failure must not isolate this node.
+    bool is_optional = false;
     Timestamp next_idle_retry_time = 0;  // Monotonic.
   };
 

@@ -60,7 +60,7 @@ TEST_F(EvidenceCoverageTest, UnknownRouteNeedsOnlyTheEndpointsThatHaveSentABindi
   coverage.add_binding_source("gateway");
   EXPECT_FALSE(coverage.covers_all_sources(get_range(5, 6)));
   coverage.request_media_node_watermarks(6 * kSecond);
-  EXPECT_EQ(coverage.take_watermark_requests(7 * kSecond), std::set<std::string>{"gateway"});
+  EXPECT_EQ(coverage.take_watermark_requests(7 * kSecond).sources, std::set<std::string>{"gateway"});
 }
 
 TEST_F(EvidenceCoverageTest, NodeThatNeverStatesItsRoleCountsAsAProxyForTenMinutes) {

@@ -183,6 +183,11 @@ void Fabric::finish_input() {
   }
 }
 
+void Fabric::add_node(const std::string& address) {
+  nodes_[address];
+  move_to_site(address, "");
+}
+
 void Fabric::move_to_site(std::string_view address, const std::string& site) {
   topology_->set_site(get_node_name(address), site);
   for (auto& [name, node] : nodes_) {

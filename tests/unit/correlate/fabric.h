@@ -94,7 +94,8 @@ class Fabric {
 
   explicit Fabric(Layout layout = Layout::kCluster, size_t memory_limit = EngineOptions{}.memory_limit);
 
-  // Call it before run_until.
+  // Call these before run_until.
+  void add_node(const std::string& address);
   void move_to_site(std::string_view address, const std::string& site);
   // `node` observes the packets of `address` that are described after this call, whatever the topology
   // states.

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "unit/correlate/fabric.h"
@@ -77,7 +76,7 @@ TEST_P(SilentWitnessTest, StreamIsAddedOnceTheNodeHasReportedNoCall) {
   cut_off_node(GetParam().address, get_time(400));
   send_short_stream(call.id);
   fabric.run_until(460);
-  GetParam().is_in_other_site ? expect_call_with_gaps(fabric, call) : expect_exact_call(fabric, call);
+  expect_exact_call(fabric, call);
 }
 
 INSTANTIATE_TEST_SUITE_P(Nodes, SilentWitnessTest,
@@ -110,16 +109,42 @@ TEST_F(FailureScopeTest, SilentNodesDoNotAffectAnOrdinaryCall) {
   expect_exact_call(fabric, call);
 }
 
-// No node asks other sites, or over 64 sniffers, whether they had a call.
-TEST_F(FailureScopeTest, KnownIssueStreamThatStartsAfterTheByeIsWithheldInAClusterOfSeveralSites) {
+TEST_F(FailureScopeTest, StreamThatStartsAfterTheByeIsAttributedInAClusterOfSeveralSites) {
   fabric.move_to_site(kOtherProxy, "remote");
   call.callee.address = *parse_ip_address(kCarrier);
   fabric.start_call(30, call);
   fabric.end_call(31, call);
   fabric.send_rtp(31.52, 31.6, {{call.caller, call.access}}, 10, call.id);
   fabric.run_until(120);
-  expect_call_with_gaps(fabric, call);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fabric.check_call(call).gap_count, 0), "gap_count");
+  expect_exact_call(fabric, call);
+}
+
+TEST_F(FailureScopeTest, StreamThatStartsAfterTheByeIsAttributedAmongManySniffers) {
+  for (int index = 0; index < 100; ++index) fabric.add_node(fmt::format("198.18.9.{}", index));
+  call.callee.address = *parse_ip_address(kCarrier);
+  fabric.start_call(30, call);
+  fabric.end_call(31, call);
+  fabric.send_rtp(31.52, 31.6, {{call.caller, call.access}}, 10, call.id);
+  fabric.run_until(60);
+  expect_exact_call(fabric, call);
+}
+
+// The relay asks the remote node for its watermark, and must not need it for other streams afterwards.
+TEST_F(FailureScopeTest, SilentNodeOfAnotherSiteAffectsNoCallAfterItHasBeenAsked) {
+  fabric.move_to_site(kOtherProxy, "remote");
+  call.callee.address = *parse_ip_address(kCarrier);
+  fabric.start_call(13, call);
+  fabric.end_call(14, call);
+  fabric.send_rtp(14.52, 14.6, {{call.caller, call.access}}, 10, call.id);
+  cut_off_node(kOtherProxy);
+  Call silent = make_call(2);
+  silent.callee.address = call.callee.address;
+  silent.caller_public.port += 100;
+  fabric.start_call(30, silent);
+  fabric.send_rtp(40, 50, get_caller_route(silent), 20, silent.id);
+  fabric.run_until(120);
+  expect_exact_call(fabric, call);
+  expect_exact_call(fabric, silent);
 }
 
 // The gateway sends early media from a port that is in no SDP.

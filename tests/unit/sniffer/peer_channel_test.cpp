@@ -170,6 +170,25 @@ TEST(PeerOutbox, SenderIsIsolatedWhileAnotherSiteIsCutOffButNotWhileOneNodeIs) {
   }
 }
 
+TEST_F(PeerChannelTest, UnansweredWatermarkRequestIsolatesNoNode) {
+  pb::NodeInfo info;
+  info.set_name("remote");
+  info.set_site("far");
+  info.set_is_sniffer(true);
+  cluster.add_node(info, [](NodeContext& /*context*/) { return nullptr; }).lose_power();
+  info.set_name("asking");
+  info.set_site("near");
+  PeerOutbox& asking =
+      *cluster.add_node(info, [](NodeContext& context) { return std::make_shared<PeerOutbox>(context); })
+           .get_roles<PeerOutbox>();
+  AddressedPeerUpdate request{"remote"};
+  request.update.set_requests_watermark(true);
+  asking.send_updates(make_queued_updates({request}, 1, cluster.get_time()));
+  cluster.run_for(kMinute);
+  EXPECT_GT(asking.get_backlog_size(), 0u);
+  EXPECT_FALSE(asking.is_isolated());
+}
+
 TEST_F(PeerChannelTest, NodeThatIsDownInAFleetIsRetriedRarelyUnlessItAwaitsAnUpdate) {
   pb::NodeInfo info;
   while (cluster.get_nodes().size() < 500) {
