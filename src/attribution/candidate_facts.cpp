@@ -69,6 +69,16 @@ bool has_stream_from_other_host(const RangeContext& context, const MediaBinding&
   });
 }
 
+// True if another call with the LegId of `binding` began before the range's run, and can have ended
+// `binding`.
+bool is_held_by_next_instance(const RangeContext& context, const MediaBinding& binding) {
+  const TimeRange times = {binding.range.start + kTimeTolerance, context.run_start};
+  return binding.is_inherited ||
+         (!binding.is_ended_by_message &&
+          std::ranges::any_of(context.bindings.list_leg_bindings(binding.call.leg),
+                              [&](const MediaBinding& other) { return times.contains(other.call_start); }));
+}
+
 // True if the call held the addresses of `match` after a hole in its coverage, and until a message ended the
 // binding after the start of the range. A stale sender explains one direction of the call's RTP, but not
 // both.
@@ -193,9 +203,9 @@ Timing CandidateInspector::find_timing(bool follows_other_call) const {
            !is_sender_bypassed(context_, match, matches_) && is_hold_confirmed(match);
   };
   // Signaling that ends a binding just as the stream stops shows that the call still existed.
-  const bool ends_with_binding = std::abs(context_.run_end - binding.range.end) <= kTimeTolerance &&
-                                 binding.answer_time != 0 &&
-                                 context_.has_elapsed(context_.run_end + kStopTimeout);
+  const bool ends_with_binding =
+      std::abs(context_.run_end - binding.range.end) <= kTimeTolerance && binding.answer_time != 0 &&
+      context_.has_elapsed(context_.run_end + kStopTimeout) && !is_held_by_next_instance(context_, binding);
   if (!ends_with_binding && std::ranges::none_of(matches_, confirms_hold)) return Timing::kUnknown;
 
   const Timestamp sender_start = find_earliest_sender_start();
@@ -242,6 +252,13 @@ Timing CandidateInspector::find_timing_after_end() const {
                ? Timing::kAtEnd
                : Timing::kAfterEnd;
   }
+  // A timeout or the next call with the LegId ends a binding at a time that no party knows.
+  const auto has_known_end = [](const BindingMatch& match) {
+    const MediaBinding& binding = *match.binding;
+    return binding.is_ended_by_message || binding.is_relay_port || !binding.sender.empty() ||
+           !binding.is_offer();
+  };
+  if (std::ranges::none_of(matches_, has_known_end)) return Timing::kUnknown;
   const Duration delay = find_earliest_sender_start() - last_binding_end_;
   if (delay > kMaxLateStartTime ||
       (delay > kTimeTolerance && has_stream_that_ended_with_call(kMaxBriefDuration)))
@@ -269,6 +286,10 @@ bool CandidateInspector::is_hold_confirmed(const BindingMatch& match) const {
             : pause > (context_.is_rtp() ? kTimeTolerance : kEarlyMediaTime))
       return false;
   }
+  // A relay keeps the call start of the first call with a LegId until the index separates its sessions.
+  if (match.phase == Phase::kUpcoming && context_.run_start < binding.call.session_start - kTimeTolerance &&
+      context_.run_end < binding.call.session_start + kTimeTolerance)
+    return false;
   const TimeRange hold = {binding.range.start, start + 1};
   // Other calls can have the same peer address.
   if (!match.has_local_address() &&
@@ -292,7 +313,7 @@ bool CandidateInspector::is_hold_confirmed(const BindingMatch& match) const {
     return match.has_both_addresses() && activity.is_running && !has_sign_of_release(context_, binding) &&
            coverage.covers_binding(binding, {std::max(hold.start, start - kSecond), hold.end});
   }
-  if (!activity.is_running && activity.last_time != 0 && !binding.is_ended_by_message &&
+  if (!activity.is_concurrent && activity.last_time != 0 && !binding.is_ended_by_message &&
       is_unannounced_flow(context_, match))
     return false;
   if (activity.last_time > start - kMaxReactionTime) return true;

@@ -53,6 +53,9 @@ bool has_other_party(const RangeContext& context, const MediaBinding& binding) {
 
 bool has_restarted_with_other_party(const RangeContext& context, const MediaBinding& binding) {
   if (!context.is_rtp() || !binding.has_local()) return false;
+  // Media that began after the run has replaced what the binding kept of the earlier streams.
+  if (binding.expired_media_time > context.run_end + kMaxReactionTime && binding.range.end == kMaxTimestamp)
+    return true;
   const Timestamp stop_time = find_earlier_media(context, binding).last_time;
   if (stop_time == 0 || stop_time > context.run_start + kTimeTolerance) return false;
   const BindingList bindings = context.bindings.list_call_bindings(binding.call);

@@ -209,13 +209,13 @@ std::optional<pb::PeerUpdate> AddressTable::examine_streams(const StreamTable& s
     const LegId port_holder = stream.is_received && registered_.get_history(key.source.address).empty()
                                   ? find_holder_with_other_stream(streams, bindings, stream)
                                   : LegId{};
-    const auto has_ended = [&](const MediaBinding* binding) {
-      return binding->range.end <= stream.first_time;
+    const auto lacks_stream = [&](const MediaBinding* binding) {
+      return binding->is_offer() || !binding->range.overlaps({stream.first_time, stream.last_time + 1});
     };
     if (port_holder != LegId{} || bindings.find_bindings(stream.get_local_endpoint()).empty())
       unbound.push_back(
           {node_, stream.get_local_endpoint(), stream.get_remote_endpoint(), stream.first_time, port_holder});
-    else if (std::ranges::all_of(bindings.find_bindings(stream.get_local_endpoint()), has_ended))
+    else if (std::ranges::all_of(bindings.find_bindings(stream.get_local_endpoint()), lacks_stream))
       streams_on_released_ports.push_back(
           {node_, stream.get_local_endpoint(), stream.get_remote_endpoint(), stream.first_time, {}, true});
     // A stream that is older than the engine can be of a call whose signaling is older too.

@@ -22,9 +22,9 @@ ETHERNET_HEADER_SIZE = 14
 FILTERS = {"messages": draw_message_filter, "packets": draw_packet_filter,
            "directions": draw_direction_filter, "intervals": draw_interval_filter}
 # One of each kind. See journal/unreported-losses.md.
-OPEN_FAILURES = {("server", "reused", "intervals", 28), ("relay", "reused", "packets", 338),
-                 ("server", "unique", "packets", 60), ("relay", "unique", "packets", 368),
-                 ("relay", "reused", "packets", 459)}
+OPEN_FAILURES = {("server", "reused", "intervals", 28), ("server", "unique", "packets", 60),
+                 ("relay", "unique", "packets", 368), ("server", "reused", "messages", 492),
+                 ("relay", "reused", "messages", 493)}
 
 
 def is_undecidable(manifest, has_own_flow):
@@ -62,12 +62,15 @@ REGRESSIONS = {("server", "reused", "messages", 41), ("server", "reused", "inter
                ("server", "reused", "intervals", 19), ("relay", "reused", "intervals", 35),
                ("relay", "reused", "intervals", 40), ("relay", "reused", "messages", 65),
                ("relay", "reused", "messages", 84), ("relay", "reused", "packets", 54),
-               ("server", "reused", "packets", 165)}
+               ("server", "reused", "packets", 165), ("server", "unique", "intervals", 401),
+               ("server", "reused", "messages", 419), ("server", "reused", "packets", 431),
+               ("server", "unique", "messages", 489), ("server", "unique", "packets", 420),
+               ("server", "unique", "packets", 450), ("relay", "unique", "intervals", 401)}
 REGRESSIONS |= {("relay", identifiers, removal, seed) for identifiers, removal, seeds in [
-    ("reused", "messages", [40, 66, 75, 96, 121, 140, 308]),
-    ("reused", "packets", [14, 56, 59, 84, 95, 97, 290, 296, 312]),
+    ("reused", "messages", [40, 66, 75, 96, 121, 140, 308, 456]),
+    ("reused", "packets", [14, 56, 59, 84, 95, 97, 290, 296, 312, 338, 417, 459, 473]),
     ("reused", "intervals", [84, 89, 167, 248]), ("reused", "directions", [268]),
-    ("unique", "packets", [17, 107, 119, 203, 338, 347])] for seed in seeds}
+    ("unique", "packets", [17, 107, 119, 203, 338, 347, 401, 450, 456, 483])] for seed in seeds}
 
 
 def list_cases():

@@ -6,7 +6,13 @@ A test sends the rare execution. The ordinary one has the same capture, and need
 import json
 
 from labelled_capture import CALLER, RELAY, SERVER, Dialog, LabelledCapture
-from test_split_cases import LabelledInput, parse_frame_ranges, parse_time_us, split_manifests
+from test_split_cases import (
+    EXPECTED_FAILURE,
+    LabelledInput,
+    parse_frame_ranges,
+    parse_time_us,
+    split_manifests,
+)
 from test_split_stale_senders import SERVER_MEDIA, add_signaling, send_rtp
 
 PARTY = CALLER, 4000
@@ -42,6 +48,14 @@ def test_outside_relay_forwards_a_stale_sender_in_place_of_a_silent_party(tmp_pa
     add_signaling(capture, "next", (0, 1, 8), PARTY)
     send_rtp(capture, "stale", 1.05, 5, PARTY, SERVER_MEDIA)
     split_doubtful_call(capture, tmp_path, "next")
+
+
+@EXPECTED_FAILURE
+def test_dump_of_a_silent_party_has_no_packet_of_a_forwarded_stale_sender(tmp_path):
+    capture = LabelledCapture()
+    add_signaling(capture, "next", (0, 1, 8), PARTY)
+    send_rtp(capture, "stale", 1.05, 5, PARTY, SERVER_MEDIA)
+    capture.assert_dumps(tmp_path, allow_gaps=True)
 
 
 def test_outside_relay_forwards_a_stale_sender_beside_the_party_for_over_10_seconds(tmp_path):
