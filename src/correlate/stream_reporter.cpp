@@ -51,7 +51,8 @@ void set_descriptor(Stream& stream, StreamRange& range, const BindingMatch& matc
 }
 
 // Returns the binding of the range's own call that describes the range best, or null.
-const BindingMatch* find_own_match(const StreamRange& range, const BindingMatches& matches) {
+const BindingMatch* find_own_match(const Stream& stream, const StreamRange& range,
+                                   const BindingMatches& matches) {
   const Verdict& verdict = range.verdict;
   const auto get_rank = [&](const BindingMatch& match) {
     return std::tuple(match.has_both_addresses(), match.binding->has_peer(), match.phase,
@@ -61,6 +62,10 @@ const BindingMatch* find_own_match(const StreamRange& range, const BindingMatche
   };
   const BindingMatch* best = nullptr;
   for (const BindingMatch& match : matches) {
+    // Audio can use a port before the SDP that gives the port to fax.
+    if (stream.key.kind == StreamKind::kRtp && match.phase == BindingMatch::Phase::kUpcoming &&
+        match.binding->media_type == "image")
+      continue;
     if (verdict.is_attributed_to(match.get_call()) && (!best || get_rank(match) > get_rank(*best)))
       best = &match;
   }
@@ -90,7 +95,7 @@ void StreamReporter::add_verdict(Stream& stream, size_t range_index, BindingMatc
                 matches.end());
   StreamRange& range = stream.ranges[range_index];
   const Verdict& verdict = range.verdict;
-  const BindingMatch* own_match = find_own_match(range, matches);
+  const BindingMatch* own_match = find_own_match(stream, range, matches);
   if (own_match) set_descriptor(stream, range, *own_match, matches);
   // The record at the end of the range follows the coverage of its packets.
   if (verdict.is_captured() && stream.key.kind != StreamKind::kIcmp)

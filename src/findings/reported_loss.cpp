@@ -33,8 +33,13 @@ void add_reported_loss(const pb::Manifest& manifest, const pb::Record& report, p
   uint64_t missing_count = 0;
   RangeSet counted_times;
   bool is_reported_sender = false;
+  bool continues_other_hop = false;
   for (const pb::Record& record : manifest.streams()) {
     const pb::StreamRecord& stream = record.stream();
+    continues_other_hop |= stream.protocol() == "rtp" && stream.ssrc() == hop.ssrc() &&
+                           get_address(stream.destination()) == get_address(hop.destination()) &&
+                           (stream.source() != hop.source() || stream.destination() != hop.destination()) &&
+                           stream.range().start() + kTolerance < hop.range().start();
     if (stream.protocol() != "rtp" || stream.source() != hop.source() ||
         stream.destination() != hop.destination())
       continue;
@@ -52,10 +57,11 @@ void add_reported_loss(const pb::Manifest& manifest, const pb::Record& report, p
   uint64_t reported_count = 0;
   for (const pb::RtcpSummary::LossInterval& interval : rtcp.loss_intervals()) {
     const TimeRange range = get_loss_range(report.stream().range().start(), interval);
-    // The start of the first report's interval is only assumed.
-    const TimeRange known_range = {range.start < report.stream().range().start()
-                                       ? std::max(range.start, hop.range().start())
-                                       : range.start,
+    // The first report counts from the receiver's first packet, and the start of its interval is only
+    // assumed.
+    const bool is_first = range.start < report.stream().range().start();
+    if (is_first && continues_other_hop) continue;
+    const TimeRange known_range = {is_first ? std::max(range.start, hop.range().start()) : range.start,
                                    std::min(range.end, hop.range().end() + kTolerance)};
     const Duration duration = known_range.end - known_range.start;
     const RangeSet times = counted_times.get_intersection(known_range);

@@ -289,7 +289,12 @@ pb::Manifest describe_call(const Call& call, const CallEnd& end) {
     manifest.set_end(end.time);
     manifest.set_end_reason(end.reason);
   }
-  for (const CallLeg& leg : call.legs) *manifest.add_legs() = merge_leg(call, leg);
+  for (const CallLeg& leg : call.legs) {
+    pb::LegRecord& state = *(*manifest.add_legs() = merge_leg(call, leg)).mutable_state();
+    // A node that missed the BYE takes its retransmission for the end.
+    if (!end.is_open && state.end() > end.time && state.end_reason() == end.reason)
+      state.set_end(std::max(state.start(), end.time));
+  }
   add_related_calls(call, manifest);
   return manifest;
 }

@@ -9,7 +9,6 @@ from tests.carrier.recording import Recording
 from tools.harness.processes import run_command
 
 ARCHIVE_DIRECTORY = Path(__file__).parents[1] / "carrier/recordings"
-EXPECTED_FAILURE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
 
 @pytest.mark.parametrize("name, expected_kinds", [
@@ -21,8 +20,8 @@ EXPECTED_FAILURE = pytest.mark.xfail(strict=True, raises=AssertionError, reason=
     ("relay-rewrites-report-from-undisclosed-port", set()),
     ("relay-reports-from-undisclosed-port", set()),
     ("relay-loses-session-and-reuses-port", {"in_gap/rtp-answered-ambiguous"}),
-    pytest.param("finding-of-packet-loss", set(), marks=EXPECTED_FAILURE),
-    pytest.param("finding-of-unforwarded-media", set(), marks=EXPECTED_FAILURE),
+    ("finding-of-packet-loss", set()),
+    ("finding-of-unforwarded-media", set()),
 ])
 def test_recording_has_no_wrong_answer(name: str, expected_kinds: set[str], tmp_path: Path) -> None:
     run_command("tar", "-xf", ARCHIVE_DIRECTORY / f"{name}.tar.zst", "-C", tmp_path, "--strip-components=1")

@@ -449,6 +449,17 @@ TEST_F(ManifestTest, MediaLossOfAnotherGatewayIsAPossibleGapOfACallThatCanHaveAS
   EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
 }
 
+// Otherwise each loss of any relay would be a possible gap of every call. `other_outages` lists it.
+TEST_F(ManifestTest, KnownIssueMediaLossOfAnotherRelayIsNoPossibleGapOfAStaleSender) {
+  add_answered_call(30);
+  add_bye(30);
+  add_rtp_stream("gateway", 1400, 0);
+  set_coverage("other", {{-1000, 32}, {35, 20000}});
+  set_traffic("other", pb::Coverage::MEDIA);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(describe_possible_gaps(), ElementsAre("other node_down 32 35")),
+                          "describe_possible_gaps");
+}
+
 TEST_F(ManifestTest, PacketThatTheSenderOfAHopLacksIsAPossibleGapOfARelayThatIsDown) {
   add_answered_call(30);
   add_bye(30);
@@ -1420,6 +1431,21 @@ TEST_F(ManifestTest, PortsNextCallIsNoForeignStreamWhileMediaTrailsAMissedBye) {
   event.set_packet_count(250);
   *event.mutable_range() = to_proto(TimeRange{get_time(29), get_time(34)});
   EXPECT_EQ(describe_end(), "bye 30");
+  EXPECT_THAT(build_single_manifest().events(), IsEmpty());
+}
+
+TEST_F(ManifestTest, RetransmittedByeAfterAnOutageDoesNotExtendTheLeg) {
+  add_answered_call(30);
+  add_bye(30, {"gateway"});
+  add_bye(57, {"proxy"});
+  set_coverage("proxy", {{-1000, 27}, {50, 1000}});
+  pb::EventRecord& event =
+      *records.emplace_back(make_record(leg.get_id(), "relay", leg.start)).mutable_event();
+  event.set_kind("foreign_stream_forwarded");
+  event.set_packet_count(250);
+  *event.mutable_range() = to_proto(TimeRange{get_time(33), get_time(50)});
+  EXPECT_EQ(describe_end(), "bye 30");
+  EXPECT_EQ(build_single_manifest().legs(0).state().end(), get_time(30));
   EXPECT_THAT(build_single_manifest().events(), IsEmpty());
 }
 
