@@ -1,1 +1,1 @@
-callcap_add_module(tls DEPENDS callcap_fragment callcap_protocol callcap_runtime)
+callcap_add_module(tls DEPENDS callcap_fragment callcap_protocol callcap_runtime TEST_DEPENDS callcap_simulator)

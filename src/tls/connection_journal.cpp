@@ -22,6 +22,7 @@ constexpr uint64_t kMinFileSize = 4 << 20;
 constexpr uint64_t kFileToSnapshotRatio = 4;
 // Exceeds the age of the position from which a restarted sniffer reads.
 constexpr Duration kMinFileDuration = 30 * kSecond;
+constexpr Duration kRetryDelay = kSecond;
 constexpr size_t kMaxQueuedSize = size_t{64} << 20;
 
 std::string get_path(uint64_t file_number) {
@@ -30,9 +31,14 @@ std::string get_path(uint64_t file_number) {
 
 }  // namespace
 
-ConnectionJournal::States ConnectionJournal::load_states(std::string_view position) {
+void ConnectionJournal::wait_for_writes() {
   std::unique_lock lock(mutex_);
   condition_.wait(lock, [&] { return queued_size_ == 0; });
+}
+
+ConnectionJournal::States ConnectionJournal::load_states(std::string_view position) {
+  wait_for_writes();
+  const std::lock_guard lock(mutex_);
   States best;
   std::pair<bool, uint64_t> best_rank;  // Whether it has `position`, and its file number.
   uint64_t last_file_number = 0;
@@ -68,7 +74,7 @@ ConnectionJournal::States ConnectionJournal::load_states(std::string_view positi
 
 bool ConnectionJournal::needs_snapshot(Timestamp time) const {
   const std::lock_guard lock(mutex_);
-  if (file_size_ == 0) return queued_size_ == 0;
+  if (file_size_ == 0) return queued_size_ == 0 && time >= retry_time_;
   return file_size_ > std::max(kMinFileSize, kFileToSnapshotRatio * snapshot_size_) &&
          time > snapshot_time_ + kMinFileDuration;
 }
@@ -106,10 +112,17 @@ void ConnectionJournal::write_entries(const std::stop_token& stop_token) {
     lock.unlock();
     if (write.offset == 0)
       file = disk_.open_file(get_path(write.file_number), Disk::OpenMode::kCreateIfMissing).value_or(nullptr);
+    const bool is_attempted = file || write.offset == 0;
     if (file && ((write.offset == 0 && !file->truncate_to(0).ok()) ||
                  !file->write_at(write.offset, write.entry).ok()))
       file = nullptr;
     lock.lock();
+    if (is_attempted && !file && write.file_number == file_number_) {
+      // The journal continues with a snapshot. One that failed is repeated in its file, so the other stays.
+      file_size_ = 0;
+      file_number_ -= write.offset == 0;
+      retry_time_ = snapshot_time_ + kRetryDelay;
+    }
     queued_size_ -= write.entry.size();
     condition_.notify_all();
   }

@@ -12,7 +12,7 @@ namespace callcap {
 
 // Keeps the state of the TLS connections at each recent position of the rings, for the next process. That
 // needs no sync, because a missing end of the journal gives gaps. A thread of its own writes it, so only
-// load_states waits for the disk. One thread uses it at a time.
+// load_states and wait_for_writes wait for the disk. One thread uses it at a time.
 class ConnectionJournal {
  public:
   // Results of TlsDecryptor::save_connections, to apply in order.
@@ -29,6 +29,7 @@ class ConnectionJournal {
   // If true, the next state must have all connections.
   bool needs_snapshot(Timestamp time) const;
   void append_state(std::string_view position, Timestamp time, bool is_snapshot, ByteView state);
+  void wait_for_writes();
 
  private:
   struct Write {
@@ -40,13 +41,13 @@ class ConnectionJournal {
   void write_entries(const std::stop_token& stop_token);
 
   Disk& disk_;
+  mutable std::mutex mutex_;  // Guards the members up to `condition_`.
   // Each file starts with a snapshot, and replaces the one before its predecessor.
   uint64_t file_number_ = 0;
   uint64_t file_size_ = 0;  // 0 if the next entry starts a file.
   uint64_t snapshot_size_ = 0;
   Timestamp snapshot_time_ = 0;
-
-  mutable std::mutex mutex_;  // Guards the next two members.
+  Timestamp retry_time_ = 0;  // After a failed write, no snapshot precedes it.
   std::deque<Write> writes_;
   size_t queued_size_ = 0;
   std::condition_variable_any condition_;
