@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/time_units.h"
+#include "dump/dump_writer.h"
 #include "dump/printable_text.h"
 #include "findings/media_path_json.h"
 
@@ -50,7 +51,7 @@ Json make_record_json(const ExportedCall& call) {
   Json json = make_large_json_object();
   json["id"] = format_manifest_id(call.id);
   json["state"] = record.is_shed() ? "not_captured" : "sealed";
-  json["revision"] = record.revision();
+  json["revision"] = make_dump_revision(record.revision());
   json["call_ids"] = make_list_json(record.call_ids());
   json["from"] = record.from_number();
   json["to"] = record.to_number();

@@ -193,7 +193,7 @@ ApiResult handle_call_request(const ApiRequest& request, CallHandler handler) {
   }
   // A provisional dump has another comment than the sealed dump of the same packets.
   const std::string prefix = manifest.state() == pb::Manifest::NOT_YET_SEALED ? "provisional " : "";
-  manifest.set_revision(fmt::format("{:016x}", hash_text(prefix + manifest.revision(), kDumpFormatVersion)));
+  manifest.set_revision(make_dump_revision(prefix + manifest.revision()));
   // The record of a shed call holds its numbers, so it can be erased too.
   if (manifest.state() == pb::Manifest::NOT_CAPTURED && handler != delete_call) {
     RETURN_IF_ERROR(request.write_audit_entry("show", manifest.id()));

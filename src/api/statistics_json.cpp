@@ -46,6 +46,11 @@ class IncompleteTimes {
     RangeSet unsealed_times;
     for (const Timestamp start : statistics.unsealed_intervals)
       unsealed_times.add_range({start, start + query.interval});
+    for (const NodeCoverage& node : coverage) {
+      // The index does not know the calls that a running sniffer has yet to publish.
+      if (node.sniffer_until > now && node.covered_until + kMaxCoverageDelay >= now)
+        unsealed_times.add_range({node.covered_until, now});
+    }
     for (const TimeRange& range : unsealed_times.get_ranges())
       add_cause(range, "not_yet_sealed", "calls that started then count once they have ended and are sealed");
     for (const TimeRange& range : statistics.lost_times.get_ranges())

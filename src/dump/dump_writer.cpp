@@ -164,6 +164,10 @@ class DuplicateFilter {
 
 }  // namespace
 
+std::string make_dump_revision(std::string_view index_revision) {
+  return fmt::format("{:016x}", hash_text(index_revision, kDumpFormatVersion));
+}
+
 class DumpWriter::Implementation {
  public:
   Implementation(const pb::Manifest& manifest, DumpOptions options, Sink sink)

@@ -10,9 +10,10 @@
 
 namespace callcap {
 
-// A part of each revision that the API gives. Increment it in a release that writes other bytes for one
-// manifest and set of options.
+// Increment it in a release that writes other bytes for one manifest and set of options.
 inline constexpr uint64_t kDumpFormatVersion = 1;
+// Returns the revision that the API gives for that of the index.
+std::string make_dump_revision(std::string_view index_revision);
 
 struct DumpOptions {
   enum class Format { kPcapng, kPcap };

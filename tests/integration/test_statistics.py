@@ -155,6 +155,8 @@ def test_export_and_its_follower_have_each_call(cluster, calls, followed_file):
     assert (sorted((sorted(record["call_ids"]), record["from"]) for record in records) ==
             sorted((sorted(call["call_ids"]), call["from"]) for call in calls))
     assert all((record["answered_at"] is not None) == (record["final_status"] == 200) for record in records)
+    manifest = json.loads(cluster.run_client("show", records[0]["id"], "--json").stdout)
+    assert records[0]["revision"] == manifest["revision"]
     later_records = export_records(cluster, "--cursor", records[9]["cursor"])
     assert sorted(record["id"] for record in later_records) == sorted(record["id"] for record in records[10:])
     ids = {record["id"] for record in records}

@@ -49,6 +49,15 @@ TEST(StatisticsJsonTest, SheddingAndOutagesMakeTheirIntervalsIncomplete) {
   EXPECT_EQ(json["incomplete"][0]["message"], "3 calls were shed");
 }
 
+TEST(StatisticsJsonTest, TimeThatARunningSnifferHasNotPublishedIsIncomplete) {
+  const NodeCoverage node{.node = "gw1", .covered_until = kDay + 4 * kSecond};
+  const auto json =
+      make_statistics_json({Dimension::kPeers, {kDay, 2 * kDay}, kSecond}, {}, {node}, kDay + 10 * kSecond);
+  ASSERT_EQ(json["incomplete"].size(), 1u);
+  EXPECT_EQ(json["incomplete"][0]["reason"], "not_yet_sealed");
+  EXPECT_EQ(json["incomplete"][0]["start"], format_time(node.covered_until));
+}
+
 TEST(StatisticsMetricsTest, OnlyTheBusiestPeersHaveLabels) {
   Rollups rollups;
   for (int index = 1; index <= 5; ++index)
