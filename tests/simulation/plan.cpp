@@ -106,6 +106,8 @@ Plan parse_plan(const json& object) {
   plan.sites = object.value("sites", plan.sites);
   plan.link_delay = read_seconds(object, "link_delay_seconds");
   plan.retention = read_seconds(object, "retention_seconds", plan.retention);
+  plan.max_server_clock_error =
+      read_seconds(object, "max_server_clock_error_seconds", plan.max_server_clock_error);
   plan.limits = object.value("limits", plan.limits);
   plan.modified_call_share = object.value("modified_call_share", plan.modified_call_share);
   for (const json& fault : object.value("faults", json::array())) plan.faults.push_back(parse_fault(fault));
@@ -121,6 +123,7 @@ std::string format_plan(const Plan& plan) {
               {"failure_domains", plan.failure_domains},
               {"sites", plan.sites},
               {"link_delay_seconds", to_seconds(plan.link_delay)},
+              {"max_server_clock_error_seconds", to_seconds(plan.max_server_clock_error)},
               {"retention_seconds", to_seconds(plan.retention)},
               {"limits", plan.limits},
               {"modified_call_share", plan.modified_call_share},

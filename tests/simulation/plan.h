@@ -67,6 +67,8 @@ struct Plan {
   int index_node_count = 3;
   // If 0, every node also has the store role. Otherwise each has one role, and no sniffer serves the API.
   int store_node_count = 0;
+  // Of the index and store nodes. Cluster time, and so each timestamp, follows the former.
+  Duration max_server_clock_error = 30 * kMillisecond;
   std::map<std::string, std::string> failure_domains;  // By node. Every other node has its own.
   Duration link_delay = 0;                             // One way, between sites, or else failure domains.
   std::map<std::string, std::string> sites;            // By node. Every other node is in the default site.

@@ -132,7 +132,7 @@ void SimulatedSystem::add_index_node(const std::string& failure_domain, const st
   info.set_is_index(true);
   info.set_is_store(plan_.store_node_count == 0);
   add_node_with_roles(info).get_clocks().wall_offset =
-      generate_uniform(-30 * kMillisecond, 30 * kMillisecond);
+      generate_uniform(-plan_.max_server_clock_error, plan_.max_server_clock_error);
 }
 
 void SimulatedSystem::add_store_node(int number) {
@@ -141,7 +141,7 @@ void SimulatedSystem::add_store_node(int number) {
   info.set_is_store(true);
   info.set_lacks_api(true);
   add_node_with_roles(info).get_clocks().wall_offset =
-      generate_uniform(-30 * kMillisecond, 30 * kMillisecond);
+      generate_uniform(-plan_.max_server_clock_error, plan_.max_server_clock_error);
 }
 
 void SimulatedSystem::move_addresses(const std::string& name, Duration duration) {

@@ -59,7 +59,6 @@ def test_stream_that_outlasts_its_call_is_rarely_withheld() -> None:
     assert list_failures([run_plan(DIRECTORY / "6015090.json", 6015090)]) == []
 
 
-@EXPECTED_FAILURE
 def test_timestamps_are_within_10_ms_without_a_clock_spread() -> None:
     assert list_failures([run_plan(DIRECTORY / "no_clock_spread.json", 1)]) == []
 
