@@ -593,7 +593,9 @@ The groups are model-labelled, by the terms in each file's name.
 - [dropped-peer-updates](bugs/dropped-peer-updates.md)
 - [early-dialog-never-ends](bugs/early-dialog-never-ends.md)
 - [encapsulations-skipped](bugs/encapsulations-skipped.md)
+- [export-fence-lost-at-restart](bugs/export-fence-lost-at-restart.md)
 - [failed-reinvite-after-183](bugs/failed-reinvite-after-183.md)
+- [false-findings-of-forks](bugs/false-findings-of-forks.md)
 - [final-status-from-failed-gateway](bugs/final-status-from-failed-gateway.md)
 - [gro-aggregate-skipped](bugs/gro-aggregate-skipped.md)
 - [grpc-status-ignored](bugs/grpc-status-ignored.md)
@@ -602,6 +604,8 @@ The groups are model-labelled, by the terms in each file's name.
 - [id-resolves-to-another-call](bugs/id-resolves-to-another-call.md)
 - [identity-overwritten](bugs/identity-overwritten.md)
 - [invite-retransmitted-after-503](bugs/invite-retransmitted-after-503.md)
+- [late-stream-withheld-in-large-cluster](bugs/late-stream-withheld-in-large-cluster.md)
+- [later-hop-escapes-rule](bugs/later-hop-escapes-rule.md)
 - [malformed-start-line](bugs/malformed-start-line.md)
 - [media-outside-current-sdp](bugs/media-outside-current-sdp.md)
 - [mgcp-endpoint-name-case](bugs/mgcp-endpoint-name-case.md)
@@ -630,6 +634,7 @@ The groups are model-labelled, by the terms in each file's name.
 - [sipp-aborts-under-load](bugs/sipp-aborts-under-load.md)
 - [status-lag-omits-backlog](bugs/status-lag-omits-backlog.md)
 - [tcx-program-attached-first](bugs/tcx-program-attached-first.md)
+- [tls-journal-ends-at-failed-write](bugs/tls-journal-ends-at-failed-write.md)
 - [turn-media-on-another-node](bugs/turn-media-on-another-node.md)
 - [unversioned-registration-ignored](bugs/unversioned-registration-ignored.md)
 - [websocket-first-frame-not-copied](bugs/websocket-first-frame-not-copied.md)
