@@ -3,8 +3,9 @@
 ## Problem
 
 The targets were 1.5 times the observations per CPU-second of release 0.4.0 at 2,000 calls, 2 times at 300 calls, and 0.95 bytes written per wire byte.
-**The bytes are met, and both CPU targets are missed.** Encrypted logs, rules, rollups and the directory had added 17% at 300 calls and 7% at half of
-the 2,000 calls' packets, and the changes below about take that back.
+**Both CPU targets are missed by far.** Before the changes below, a node took 17% more time than 0.4.0 at 300 calls, and 7% more with 2,000 calls whose
+generator reached only half its packet rate. After them, and after the index got its new coder, the rate is 0.89 and 0.92 times that of 0.4.0 at 300 calls (two runs of 180 s,
+with 300 of 300 calls exact), and 1.04 times in that run with 2,000 calls. Written bytes are 0.92 at 1,000 calls and 0.96 at 300, both before the prediction of header fields.
 
 Times are ns per observation for seconds 50 to 80 on the 12 nodes of `bench.system --combined`, from `/proc` and `perf`. The virtual machine (Zen 5) had load
 averages of 60 to 300 on 32 cores, so only clusters that ran at the same time compare. Each figure is one such set.
@@ -35,6 +36,8 @@ Of the 270 requests per second, 109 were peer updates, 61 mirror writes and 46 i
 | | Written; sent per wire byte, 1,000 calls | 1.014; 0.618 | 0.915; 0.563 |
 | | Compression, against planes with GFNI | 20 | 62 |
 | | Process | 1,720 | 1,784 |
+| The IP identification and the UDP checksum are predicted from the track's previous packet | Bytes per entry without its payload, calculated | 9 | 6 to 9 |
+| | Written per wire byte at 300 calls, with replaced mirrors in both runs | 1.058 | 1.049 |
 | A thread keeps its OpenSSL context for the log's encryption | Not measured alone. With cold caches, a new one took about 50 µs per write | | |
 
 - The first row's 170 ns is the cost of one cache miss per packet on a busy machine. On a quiet one it was 70.
@@ -73,6 +76,8 @@ the entries and 35 kB of stack. It is `bench/alternatives/staged_rice_coder`.
 
 - **At 300 calls**, about 60% of the time is wakeups, system calls and messages, with cold caches. The event loops take 0.5 ms per request, with its response and data. The bound of 250 ms
   needs ten mirror writes per second, and a call about 19 peer updates. No function of the project has more than 1.2% of the profile.
+- **The index role** explains most of what remains against 0.4.0 at 300 calls: `index1` takes 23 to 25 ms/s in place of 15 to 16. Its record coder takes 80 ns. The files of write marks
+  take about 100 ns, because each of their 8 saves per second creates, syncs and renames a file. Two slots in one file would save most of that, and were not built.
 - **At 2,000 calls**, each of these takes 1 to 4%: reading the rings, finding the stream, logging, the cut, packing, and each of four passes of encryption. They wait for memory.
   Half of 0.4.0's time would be 1.4 times the roofline.
 - **The hook** takes 280 ns, of which about 80 are the clock reads of the kernel's counter and 55 its own clock read. Half of the program's samples are on its first
