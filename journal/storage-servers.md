@@ -47,3 +47,13 @@ The benchmark now has four servers, so that each has six connections. Three alte
 
 **That still misses 24 hours**, which need 136 MB/s. The four servers then use 23 of the 32 vCPUs and copy 6.5 GB/s several times, and each byte costs 1.7 times the CPU. So the shared machine is probably the limit now.
 Separate machines were not measured.
+
+### One server's own rate
+
+The benchmark now has one server with eight light peers, which together rebuild as much from it. The machine then does the work of two servers instead of four, and each rebuild reads from eight connections instead of one.
+**This changes the measurement, not the product.** At a load average of 160, the server rebuilt 39 to 41 MB/s per core, where the four servers had rebuilt 27 to 35. So 136 MB/s need about 3.5 cores.
+
+No single cost is left. In a profile of the four servers, encryption and decryption had 17%, reads from the page cache 17%, clearing pages 12%, checksums 7%, copies in sockets 6% and the reconstruction 5%.
+The node's allocator options and reads of 1 MiB left the CPU time per byte unchanged. With 256 KiB, and chunks as small, it rose by 40%.
+
+Real disks are a limit too: each of 17 survivors reads 88% of its content, which takes a disk of 20 TB about 20 hours at 250 MB/s.
