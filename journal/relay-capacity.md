@@ -2,11 +2,11 @@
 
 ## Problem
 
-In 0.4.0 a relay failed from 8,000 calls. A checkpoint stopped the engine for up to 2 s, the default budget admitted 12,500 calls, the default ring held under
-three batches at 20,000, and a relay with over 1,250 calls and no captured gateway sent 1.07 bytes per wire byte.
+In 0.4.0 a relay failed from 8,000 calls. A checkpoint stopped the engine for up to 2 s. By calculation, the default budget admitted 12,500 calls, and the default ring held under
+three batches at 20,000. A relay with over 1,250 calls and no captured gateway sent 1.07 bytes per wire byte.
 
 `bench.scale.one_node` runs one node on generator threads, behind a model of the media ring. CPU time of the parts of a checkpoint with 10,000 calls and
-88,000 streams, at a load average of 280 on 32 vCPUs, which about triples them:
+88,000 streams, at a load average of 280 on 32 vCPUs:
 
 | Part | MB | ms |
 |---|--:|--:|
@@ -39,7 +39,7 @@ had a checkpoint in every slice. That doubles its replay after a restart, to 10 
 
 ## Rings and budgets
 
-A packet stays in the ring for two to three batch intervals, so the default ring overflowed at 20,000 calls without any pause. The interval now shrinks to 20 ms.
+A packet stays in the ring for two to three batch intervals, so by calculation the default ring overflows at 20,000 calls without any pause. The interval now shrinks to 20 ms.
 Rings cannot grow while the hook runs, and sizing them from the machine would lock a gigabyte on idle nodes, so their defaults stay. The memory budget only limits, so it follows the machine.
 
 **What failed:** pausing `RingDrain` once its backlog is small. In a model with the engine at 70% and moving at 35% of real time, the engine never returned to the rings,
@@ -50,3 +50,26 @@ with or without it: a move starts at half a ring, and the ring is half full agai
 A busy relay left the encoding to its gateways, which [spared its CPU](data-path.md#where-to-encode) but sent complete fragments if they were not captured. Keeping
 that for calls with a captured gateway needed a third rank and special cases for late plans. The rule is gone, and a node's own fragments no longer count against its limit of 2 GiB.
 A relay without the store role still sends each payload twice, to its mirror and to an encoder.
+
+## Measurements
+
+**No run had a quiet machine, so none shows the capacity.** One run each, on 32 vCPUs at load averages of 50 to 230. In every run at the full packet rate, the node
+got under 2 cores and shed calls.
+
+| Run | Result |
+|---|---|
+| 10,000 calls with the store role, at niceness -5, seconds 20 to 30 | 8,700 calls and 1.5 million observations/s in 1.33 cores and 2.7 GiB. No drop or shed call, 0.49 bytes sent per wire byte, longest pause 191 ms |
+| The same run from second 40 | Encoding fell behind, fragments went to other nodes and three mirrors were replaced: 1.4 to 1.6 bytes sent, 8 GiB, shed calls, and at last drops |
+| CPU time of that run's snapshots | 24, 16 and 41 ms on three concurrent threads, of which two have helpers. The pauses were 74 to 136 ms |
+| 10,000 calls at a tenth of the rate, before and after the snapshot | Checkpoint pauses of 777 and 1,069 ms; 762 and 301 ms. The load average differed, and legs were not yet packed |
+| 20,000 calls at a twentieth of the rate | Of 3,000 sampled calls, 2,051 were exact and 949 shed. None had a gap |
+
+The shorter interval, the checkpoint ratio, and the hash lookups of filters and track keys have no measurement of their own.
+
+## What stands in the way
+
+- **Work per call on the capture thread.** 20,000 calls at a fiftieth of the packet rate took 0.34 to 0.48 cores, in a flat profile: evaluating ranges 13%, `refresh_legs` 9%,
+  peer updates 8%, planning the cut 8%. Shedding starts at 0.76, which leaves 70 to 100 ns for each of 4 million packets, and they take more. Recording must move to its own thread.
+- **Polls start from the event loop,** which took up to 100 ms of CPU time between two polls for the fragments of 20,000 calls. Planning a cut took up to 210 ms.
+- **A late relay does more work.** It moves and spills packets on the capture thread, sends complete fragments, and copies its log to a new mirror.
+- **One stripe is in flight at a time.** A slice of 20,000 calls has about 40, which must be synced within 2.5 s.

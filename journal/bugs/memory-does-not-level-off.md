@@ -16,4 +16,16 @@ capture logs and index journals was constant, and the chunk files rose from 464 
 **Cause.** Not diagnosed. Several tables fill for hours before they reach their bounds, so the runs do not show whether the growth ends.
 A run with many more calls per second would reach those bounds.
 
+A later pair of concurrent runs of 32 minutes also read `process_heap_bytes`. Resident memory and live heap in MB, as means of minutes 15 to 20 and 30 to 32:
+
+| Node | Default | With `dirty_decay_ms:30000` |
+|---|---|---|
+| proxy1 | 43 to 45; 26.2 to 26.8 | 38 to 39; 25.9 to 27.0 |
+| relay1 | 76 to 78; 38.8 to 39.4 | 72 to 74; 37.7 to 38.8 |
+| index1 | 143 to 144; 111 to 110 | 136 to 133; 111 to 109 |
+| store1 | 87 to 90; 69.4 to 69.7 | 80 to 87; 63.9 to 69.5 |
+
+On the nine nodes that were compared, default resident memory changed by -5 to +5% in that time. The shorter decay changed the level by a few MB and not the trend, so the
+setting stays. The runs are too short to close this entry.
+
 **Test.** `bench.soak --minutes 60`. It is too long for `make test`, so there is no expected failure.
