@@ -32,7 +32,7 @@ The dialer mix fell by 2.7%, and the recordings of real software by 1.9%. In thr
 That is up to 1% of the system's CPU time, so **the step is not free there**. Decoding takes up to 9% longer. Order 8 for speech would return about half, and lose 0.2% of the block.
 
 The dictionaries are part of the program, and hold only protocol syntax. One that is trained on a site's traffic saves more, but would need distribution, a lifetime beyond its blocks' and a filter for numbers.
-Training on the generator saved 13 to 18% more of its own text, and nothing on the public captures, so the strings are written by hand.
+Training on the generator saved 11 to 18% more of its own text, and nothing on the public captures, so the strings are written by hand.
 
 ### Noise
 
@@ -79,7 +79,7 @@ The share of encrypted calls moves the first mix by several percent between seed
 
 ## What stands in the way
 
-In the first mix, noise is within 0.4% of its entropy, and a fifth is random bytes. The remaining 2.6% would need 7% less speech, which only a network with 300 times the CPU time has reached.
+In the first mix, noise is within 0.4% of its entropy, and a fifth is random bytes. The remaining 2.6% would need 7% less speech. A network with 300 times the CPU time saved about 5% more than this model.
 
 | Not built | Gain | Price |
 |---|--:|---|
