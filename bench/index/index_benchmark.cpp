@@ -20,6 +20,7 @@ struct BenchmarkOptions {
   uint64_t call_rate = 1500;
   int warmup_seconds = 180;
   int phase_seconds = 30;
+  std::set<std::string> phases = {"ingestion", "queries", "restarts", "copy"};
 };
 
 // Returns the number of read system calls of all query threads, which read only table files.
@@ -43,11 +44,13 @@ class IndexBenchmark : private BenchmarkCluster {
     start_cluster();
     const std::jthread ingestion([this](const std::stop_token& stop) { publish_calls(stop); });
     sleep_seconds(options_.warmup_seconds);
-    measure_ingestion();
-    measure_queries();
-    measure_restart(0);
-    measure_restart(2 * options_.phase_seconds);
-    measure_empty_restart();
+    if (options_.phases.contains("ingestion")) measure_ingestion();
+    if (options_.phases.contains("queries")) measure_queries();
+    if (options_.phases.contains("restarts")) {
+      measure_restart(0);
+      measure_restart(2 * options_.phase_seconds);
+    }
+    if (options_.phases.contains("copy")) measure_empty_restart();
   }
 
  private:
@@ -121,9 +124,8 @@ class IndexBenchmark : private BenchmarkCluster {
 
   static double get_metric(BenchmarkNode& node, std::string_view name) {
     const pb::NodeStatus status = node.get_status();
-    return std::find_if(status.metrics().begin(), status.metrics().end(),
-                        [&](const pb::Metric& metric) { return metric.name() == name; })
-        ->value();
+    const auto metric = std::ranges::find(status.metrics(), name, &pb::Metric::name);
+    return metric == status.metrics().end() ? 0 : metric->value();
   }
 
   double get_largest_metric(std::string_view name) const {
@@ -196,10 +198,21 @@ class IndexBenchmark : private BenchmarkCluster {
   }
 
   void measure_empty_restart() {
-    restart_node([this] { std::filesystem::remove_all(directory_ / kIndexNodes.back() / "index"); });
-    sleep_seconds(options_.phase_seconds);
-    fmt::print("empty disk: {:.0f} rows copied per second\n",
-               get_metric(*index_nodes_.back(), "index_repaired_rows_total") / options_.phase_seconds);
+    const double start =
+        restart_node([this] { std::filesystem::remove_all(directory_ / kIndexNodes.back() / "index"); });
+    const double first_cpu_seconds = get_seconds(CLOCK_PROCESS_CPUTIME_ID);
+    double buffered_size = 0;
+    for (BenchmarkNode& node = *index_nodes_.back(); !node.get_status().is_ready(); sleep_seconds(0.1))
+      buffered_size = std::max(buffered_size, get_metric(node, "index_buffered_bytes"));
+    const double seconds = get_seconds() - start;
+    fmt::print(
+        "empty disk: caught up in {:.1f} s, {:.0f} prefilled calls/s, {:.1f} cores for all nodes, {:.0f} "
+        "rows copied, "
+        "at most {:.0f} MB buffered, longest seal delay {:.1f} s\n",
+        seconds, options_.prefill_call_count / seconds,
+        (get_seconds(CLOCK_PROCESS_CPUTIME_ID) - first_cpu_seconds) / seconds,
+        get_metric(*index_nodes_.back(), "index_repaired_rows_total"), buffered_size / 1e6,
+        get_largest_metric("index_seal_delay_seconds"));
   }
 
   void measure_restart(int outage_seconds) {
@@ -229,6 +242,8 @@ int main(int argc, char** argv) {
   app.add_option("--warmup-seconds", options.warmup_seconds, "Ingestion before the first measurement");
   app.add_option("--phase-seconds", options.phase_seconds, "Duration of each measurement")
       ->check(CLI::PositiveNumber);
+  app.add_option("--phases", options.phases, "The measurements to make")
+      ->check(CLI::IsMember(std::set(options.phases)));
   CLI11_PARSE(app, argc, argv);
   spdlog::set_level(spdlog::level::warn);
   setlinebuf(stdout);

@@ -104,6 +104,27 @@ Status CallTable::update_shard(size_t shard, const std::map<LegId, std::string>&
   return absl::OkStatus();
 }
 
+Status CallTable::store_copied_rows(size_t shard, std::vector<CopiedRow>& rows,
+                                    const std::function<bool(const CopiedRow&)>& is_buffered,
+                                    const std::function<Status(std::vector<Mutation>)>& write_rows) {
+  const std::lock_guard lock(update_mutex_);
+  std::erase_if(rows, is_buffered);
+  if (rows.empty()) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const Timestamp rollup_position, read_rollup_position(store_, shard));
+  Update update{rollup_position, RollupChanges(shard)};
+  for (const CopiedRow& row : rows) {
+    for (const auto& [id, version] : row.call_records) {
+      if (id.start >= expired_until_) RETURN_IF_ERROR(update_call(id, version, "", update));
+    }
+  }
+  RETURN_IF_ERROR(update.rollup_changes.append_mutations(store_, update.mutations));
+  const std::lock_guard rollup_lock(rollup_mutexes_[shard]);
+  RETURN_IF_ERROR(write_rows(std::move(update.mutations)));
+  const std::lock_guard queue_lock(queue_mutex_);
+  std::ranges::move(update.erased_ranges, std::back_inserter(erased_ranges_));
+  return absl::OkStatus();
+}
+
 Status CallTable::write_mutations(size_t shard, const std::vector<Mutation>& mutations,
                                   bool changes_rollups) {
   if (mutations.empty()) return absl::OkStatus();

@@ -3,7 +3,7 @@
 #include <mutex>
 #include <shared_mutex>
 
-#include "index/call_record.h"
+#include "index/copied_rows.h"
 #include "index/rollup_scan.h"
 
 namespace callcap {
@@ -25,6 +25,11 @@ class CallTable {
   // Applies the added rows. It must precede the storing of a tombstone, which erases the seals that name the
   // records.
   Status apply_rows();
+  // Removes the `rows` of `shard` for which `is_buffered` is true. Passes the mutations for the records of
+  // the others to `write_rows`. No update runs in between.
+  Status store_copied_rows(size_t shard, std::vector<CopiedRow>& rows,
+                           const std::function<bool(const CopiedRow&)>& is_buffered,
+                           const std::function<Status(std::vector<Mutation>)>& write_rows);
   Status remove_expired_calls(Timestamp horizon);
   // Adds some of the records that were written before `end` to the rollups. Returns true if more remain.
   StatusOr<bool> roll_up_records(size_t shard, Timestamp end);

@@ -19,6 +19,11 @@ constexpr size_t kMaxWindowRowCount = 8 * kCopiedRowCount;
 constexpr Duration kTargetWindowDuration = kSecond;
 // The request has an empty attachment, which gives it a separate connection, so that it delays no lookup.
 constexpr RpcMethod<WithAttachments<pb::ReadRowsRequest>, pb::ReadRowsResponse> kCopyRows{kReadRows.name};
+constexpr RpcMethod<WithAttachments<pb::ListDigestsRequest>, pb::ListDigestsResponse> kCopyChunks{
+    kListDigests.name};
+constexpr size_t kPreparedChunkCount = 1024;  // Per job.
+
+bool is_leg_key(std::string_view key) { return key.starts_with(static_cast<char>(Table::kLegs)); }
 
 pb::RepairCursor& find_or_add_cursor(pb::RepairProgress& progress, std::string peer) {
   for (pb::RepairCursor& cursor : *progress.mutable_cursors()) {
@@ -115,24 +120,84 @@ void PeerRepair::advance_complete_times(const pb::ListDigestsResponse& changes) 
   }
 }
 
+// Each shard has one peer that takes it first, so that the others find its rows already copied.
+ShardMask PeerRepair::select_scanned_shard(ShardMask shards) const {
+  const ShardMask missing = shards & ~replica_.get_current_shards();
+  const std::shared_ptr<const ShardLayout> layout = replica_.get_layout();
+  for (const size_t shard : list_shards(missing)) {
+    const auto& nodes = layout->map.shards(static_cast<int>(shard)).nodes();
+    std::vector<std::string> peers(nodes.begin(), nodes.end());
+    std::erase(peers, context_.name);
+    if (!peers.empty() && peers[hash_integer(shard) % peers.size()] == cursor_.peer())
+      return get_shard_bit(shard);
+  }
+  return get_shard_bit(std::countr_zero(missing != 0 ? missing : shards));
+}
+
 Task<Status> PeerRepair::compare_tables(ShardMask shards) {
   const Timestamp deadline = context_.loop.get_monotonic_time() + kMaxTableScanDuration;
   while (const ShardMask remaining = shards & ~cursor_.shards()) {
-    if (scan_.shard == 0) {
-      const ShardMask missing = remaining & ~replica_.get_current_shards();
-      scan_.shard = get_shard_bit(std::countr_zero(missing != 0 ? missing : remaining));
-    }
+    if (scan_.shard == 0) scan_.shard = select_scanned_shard(remaining);
     if (context_.loop.get_monotonic_time() >= deadline) break;
-    pb::ListDigestsRequest request;
-    request.set_source(pb::ListDigestsRequest::TABLE);
-    request.set_shards(scan_.shard);
-    request.set_start_key(scan_.next_key);
-    CO_ASSIGN_OR_RETURN(const auto listing, co_await repair_page(request));
-    if (scan_.next_key.empty() && (cursor_.shards() == 0 || listing.log_position() < cursor_.log_position()))
-      cursor_.set_log_position(listing.log_position());
-    scan_.next_key = listing.next_key();
-    if (!listing.has_more()) cursor_.set_shards(cursor_.shards() | std::exchange(scan_, {}).shard);
+    CO_RETURN_IF_ERROR(co_await compare_table_page());
   }
+  co_return absl::OkStatus();
+}
+
+Task<Status> PeerRepair::compare_table_page() {
+  // A shard that has been current relies on the journal for all its rows.
+  const bool is_new_shard = !(replica_.get_progress().initialized_shards() & scan_.shard);
+  pb::ListDigestsRequest request;
+  request.set_source(pb::ListDigestsRequest::TABLE);
+  request.set_shards(scan_.shard);
+  request.set_start_key(scan_.next_key);
+  if (scan_.copies_chunks && is_new_shard) request.set_chunk_limit(window_row_count_);
+  CO_ASSIGN_OR_RETURN(pb::ListDigestsResponse listing, co_await read_listing(request));
+  if (scan_.next_key.empty() && (cursor_.shards() == 0 || listing.log_position() < cursor_.log_position()))
+    cursor_.set_log_position(listing.log_position());
+  const auto count_legs = [&] {
+    return std::ranges::count_if(listing.digests(), is_leg_key, &pb::RowDigest::key);
+  };
+  const int64_t leg_count = count_legs();
+  if (request.chunk_limit() != 0) CO_RETURN_IF_ERROR(co_await store_listed_chunks(listing));
+  CO_ASSIGN_OR_RETURN(const std::vector<std::string> keys, co_await find_differing_keys(listing));
+  const int64_t missing_count = leg_count - count_legs() + std::ranges::count_if(keys, is_leg_key);
+  scan_.copies_chunks = is_new_shard && 2 * missing_count > leg_count;
+  // The next request is for the same page.
+  if (scan_.copies_chunks && request.chunk_limit() == 0) co_return absl::OkStatus();
+  // The other peer's copy can have stored rows that this comparison has found.
+  if (!listing.has_more()) CO_RETURN_IF_ERROR(co_await replica_.sync_copied_rows());
+  CO_RETURN_IF_ERROR(co_await repair_rows(keys));
+  scan_.next_key = listing.next_key();
+  if (!listing.has_more()) cursor_.set_shards(cursor_.shards() | std::exchange(scan_, {}).shard);
+  co_return absl::OkStatus();
+}
+
+Task<Status> PeerRepair::store_listed_chunks(pb::ListDigestsResponse& listing) {
+  const auto prepare_rows =
+      [this](std::span<const pb::RowDigest* const> part) -> Task<std::vector<CopiedRow>> {
+    co_return co_await run_in_worker(context_.loop, WorkerPool::kCompute,
+                                     [part] { return prepare_copied_rows(part); });
+  };
+  std::vector<Task<std::vector<CopiedRow>>> parts;
+  for (std::span chunks(listing.digests().data(), listing.digests_size()); !chunks.empty();) {
+    size_t count = std::min(kPreparedChunkCount, chunks.size());
+    while (count < chunks.size() && chunks[count]->key() == chunks[count - 1]->key()) ++count;
+    parts.push_back(prepare_rows(chunks.first(count)));
+    chunks = chunks.subspan(count);
+  }
+  std::vector<CopiedRow> rows;
+  for (std::vector<CopiedRow>& part : co_await wait_for_all(context_.loop, std::move(parts)))
+    std::ranges::move(part, std::back_inserter(rows));
+  if (rows.empty()) co_return absl::OkStatus();
+  CO_ASSIGN_OR_RETURN(const std::vector<std::string> keys,
+                      co_await replica_.store_copied_rows(std::countr_zero(scan_.shard), std::move(rows)));
+  repaired_row_count_ += keys.size();
+  auto& digests = *listing.mutable_digests();
+  const auto is_stored = [&](const pb::RowDigest& chunk) {
+    return std::ranges::binary_search(keys, chunk.key());
+  };
+  digests.erase(std::remove_if(digests.begin(), digests.end(), is_stored), digests.end());
   co_return absl::OkStatus();
 }
 
@@ -156,22 +221,54 @@ Task<StatusOr<pb::ListDigestsResponse>> PeerRepair::repair_source(pb::ListDigest
 }
 
 Task<StatusOr<pb::ListDigestsResponse>> PeerRepair::repair_page(const pb::ListDigestsRequest& request) {
-  CO_ASSIGN_OR_RETURN(auto listing, co_await context_.peers.call_rpc(cursor_.peer(), kListDigests, request,
-                                                                     kRepairRpcTimeout));
-  // Once the peer has this epoch, it acknowledges no write to a client that is unaware of this replica.
-  if (listing.state().epoch() != epoch_) co_return absl::AbortedError("the peer has another shard map epoch");
-  CO_ASSIGN_OR_RETURN(const std::vector<std::string> keys,
-                      co_await read_store([&] { return replica_.get_store().find_differing_keys(listing); }));
-  for (std::span<const std::string> remaining = keys; !remaining.empty();) {
-    const size_t count = std::min(window_row_count_, remaining.size());
-    CO_RETURN_IF_ERROR(co_await copy_window(remaining.first(count)));
-    remaining = remaining.subspan(count);
-  }
-  if (replica_.get_generation() != generation_) co_return absl::AbortedError("local rows were removed");
+  CO_ASSIGN_OR_RETURN(pb::ListDigestsResponse listing, co_await read_listing(request));
+  CO_ASSIGN_OR_RETURN(const std::vector<std::string> keys, co_await find_differing_keys(listing));
+  CO_RETURN_IF_ERROR(co_await repair_rows(keys));
   co_return listing;
 }
 
+Task<StatusOr<pb::ListDigestsResponse>> PeerRepair::read_listing(const pb::ListDigestsRequest& request) {
+  StatusOr<pb::ListDigestsResponse> listing;
+  if (request.chunk_limit() == 0) {
+    listing = co_await context_.peers.call_rpc(cursor_.peer(), kListDigests, request, kRepairRpcTimeout);
+  } else {
+    const Timestamp start_time = context_.loop.get_monotonic_time();
+    listing = co_await context_.peers.call_rpc(cursor_.peer(), kCopyChunks, {request, {SharedBytes()}},
+                                               kRepairRpcTimeout);
+    adapt_window(listing.ok() ? listing->digests_size() : request.chunk_limit(), start_time,
+                 listing.status());
+  }
+  // Once the peer has this epoch, it acknowledges no write to a client that is unaware of this replica.
+  if (listing.ok() && listing->state().epoch() != epoch_)
+    co_return absl::AbortedError("the peer has another shard map epoch");
+  co_return listing;
+}
+
+Task<StatusOr<std::vector<std::string>>> PeerRepair::find_differing_keys(
+    const pb::ListDigestsResponse& listing) {
+  return read_store([this, &listing] { return replica_.get_store().find_differing_keys(listing); });
+}
+
+Task<Status> PeerRepair::repair_rows(std::span<const std::string> keys) {
+  while (!keys.empty()) {
+    const size_t count = std::min(window_row_count_, keys.size());
+    CO_RETURN_IF_ERROR(co_await copy_window(keys.first(count)));
+    keys = keys.subspan(count);
+  }
+  co_return replica_.get_generation() == generation_ ? absl::OkStatus()
+                                                     : absl::AbortedError("local rows were removed");
+}
+
 // The response to a request that timed out still occupies the link, so the window follows the link's rate.
+void PeerRepair::adapt_window(size_t row_count, Timestamp start_time, const Status& status) {
+  const Duration duration = context_.loop.get_monotonic_time() - start_time;
+  if (duration > kTargetWindowDuration) {
+    window_row_count_ = std::max<size_t>(kMinWindowRowCount, row_count * kTargetWindowDuration / duration);
+  } else if (status.ok() && row_count == window_row_count_ && 2 * duration <= kTargetWindowDuration) {
+    window_row_count_ = std::min(2 * window_row_count_, kMaxWindowRowCount);
+  }
+}
+
 Task<Status> PeerRepair::copy_window(std::span<const std::string> keys) {
   const Timestamp start_time = context_.loop.get_monotonic_time();
   std::vector<Task<Status>> copies;
@@ -180,12 +277,7 @@ Task<Status> PeerRepair::copy_window(std::span<const std::string> keys) {
   Status status;
   for (const Status& copy_status : co_await wait_for_all(context_.loop, std::move(copies)))
     status.Update(copy_status);
-  const Duration duration = context_.loop.get_monotonic_time() - start_time;
-  if (duration > kTargetWindowDuration) {
-    window_row_count_ = std::max<size_t>(kMinWindowRowCount, keys.size() * kTargetWindowDuration / duration);
-  } else if (status.ok() && keys.size() == window_row_count_ && 2 * duration <= kTargetWindowDuration) {
-    window_row_count_ = std::min(2 * window_row_count_, kMaxWindowRowCount);
-  }
+  adapt_window(keys.size(), start_time, status);
   co_return status;
 }
 

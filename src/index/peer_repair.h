@@ -40,16 +40,25 @@ class PeerRepair {
   struct TableScan {
     ShardMask shard = 0;
     std::string next_key;
+    bool copies_chunks = false;  // The replica lacked most legs of the previous page.
   };
 
   template <typename Function>
   Task<std::invoke_result_t<Function>> read_store(Function function);
   void advance_complete_times(const pb::ListDigestsResponse& changes);
+  ShardMask select_scanned_shard(ShardMask shards) const;
   Task<Status> compare_tables(ShardMask shards);
+  Task<Status> compare_table_page();
+  // Removes the chunks that it has stored from `listing`.
+  Task<Status> store_listed_chunks(pb::ListDigestsResponse& listing);
   // Returns the peer's first response.
   Task<StatusOr<pb::ListDigestsResponse>> repair_source(pb::ListDigestsRequest::Source source,
                                                         ShardMask shards);
   Task<StatusOr<pb::ListDigestsResponse>> repair_page(const pb::ListDigestsRequest& request);
+  Task<StatusOr<pb::ListDigestsResponse>> read_listing(const pb::ListDigestsRequest& request);
+  Task<StatusOr<std::vector<std::string>>> find_differing_keys(const pb::ListDigestsResponse& listing);
+  Task<Status> repair_rows(std::span<const std::string> keys);
+  void adapt_window(size_t row_count, Timestamp start_time, const Status& status);
   Task<Status> copy_window(std::span<const std::string> keys);
   Task<Status> copy_rows(std::span<const std::string> keys);
 

@@ -454,10 +454,44 @@ Task<> Replica::maintain_store() {
     const bool is_steady =
         maintenance_status_.ok() && current_shards_ != 0 && current_shards_ == assigned_shards_;
     co_await sleep_until_tick(context_, is_steady ? kMaintenanceTick : kReplicaTick);
+    is_maintenance_due_ = true;
+    co_await table_writer_finished_.wait_until([this] { return !is_copy_running_; });
     maintenance_status_ = co_await run_maintenance_step();
     check_corruption(maintenance_status_);
     co_await quarantine_corrupt_tables();
+    is_maintenance_due_ = false;
+    table_writer_finished_.notify_all();
   }
+}
+
+template <typename Function>
+Task<std::invoke_result_t<Function>> Replica::run_between_maintenance_steps(Function function) {
+  co_await table_writer_finished_.wait_until([this] { return !is_maintenance_due_ && !is_copy_running_; });
+  if (is_salvaging()) co_return absl::AbortedError(kSalvageMessage);
+  is_copy_running_ = true;
+  auto result = co_await run_in_worker(context_.loop, WorkerPool::kIndex, std::move(function));
+  is_copy_running_ = false;
+  table_writer_finished_.notify_all();
+  co_return result;
+}
+
+Task<StatusOr<std::vector<std::string>>> Replica::store_copied_rows(size_t shard,
+                                                                    std::vector<CopiedRow> rows) {
+  auto keys = co_await run_between_maintenance_steps([&] {
+    ++copy_count_;
+    return rows_.store_copied_rows(shard, std::move(rows), context_.clock.get_time());
+  });
+  check_corruption(keys.status());
+  co_return keys;
+}
+
+Task<Status> Replica::sync_copied_rows() {
+  const uint64_t copy_count = copy_count_;
+  if (copy_count == synced_copy_count_) co_return absl::OkStatus();
+  const Status status = co_await run_between_maintenance_steps([this] { return store_.sync_data(); });
+  check_corruption(status);
+  if (status.ok()) synced_copy_count_ = std::max(synced_copy_count_, copy_count);
+  co_return status;
 }
 
 // Runs until no work is due.

@@ -18,6 +18,10 @@ class Replica {
   // Returns once `batches`, which are serialized RowBatch messages, are durable. Concurrent calls share a
   // sync.
   Task<Status> write_batches(std::vector<std::string> batches);
+  // As in RowStore. It waits until the maintenance has stored all rows that are due.
+  Task<StatusOr<std::vector<std::string>>> store_copied_rows(size_t shard, std::vector<CopiedRow> rows);
+  // Returns once the rows of earlier calls of store_copied_rows are durable.
+  Task<Status> sync_copied_rows();
 
   std::shared_ptr<const ShardLayout> get_layout();
   void update_layout(const pb::ShardMap& map) { layouts_.update_layout(map); }
@@ -82,6 +86,8 @@ class Replica {
   template <typename Function>
   Task<std::invoke_result_t<Function>> answer_query(uint64_t request_epoch, WorkerPool pool,
                                                     Function function);
+  template <typename Function>
+  Task<std::invoke_result_t<Function>> run_between_maintenance_steps(Function function);
   void reset_progress();
   Task<> quarantine_corrupt_tables();
   Task<Status> run_salvage_step();
@@ -131,6 +137,12 @@ class Replica {
   size_t queued_size_ = 0;
   Future<Status> next_commit_;
   Condition work_queued_;
+  // The tables have one writer at a time: the maintenance, which has priority, or a copy.
+  bool is_maintenance_due_ = false;
+  bool is_copy_running_ = false;
+  Condition table_writer_finished_{context_.loop};
+  std::atomic<uint64_t> copy_count_ = 0;  // A copy counts before its rows are visible.
+  uint64_t synced_copy_count_ = 0;
   std::vector<KeyRange> erased_ranges_;
   Status write_status_;
   Status corruption_status_;

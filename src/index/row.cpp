@@ -284,6 +284,19 @@ bool contains_fact(std::string_view values, std::initializer_list<pb::Record::Fa
   return false;
 }
 
+LegRowSummary summarize_leg_row(std::string_view values) {
+  LegRowSummary summary;
+  while (const auto value = take_value(values)) {
+    const RecordHeader header = read_record_header(*value);
+    summary.last_time = std::max(summary.last_time, header.time);
+    if (header.fact == pb::Record::kDeletion) append_value(summary.tombstones, *value);
+    summary.is_kept |= header.fact == pb::Record::kKeep;
+    if (header.fact == pb::Record::kKeep || header.fact == pb::Record::kSeal)
+      append_value(summary.search_values, *value);
+  }
+  return summary;
+}
+
 std::vector<pb::Record> select_records(std::string_view values,
                                        std::initializer_list<pb::Record::FactCase> facts) {
   std::vector<pb::Record> records;

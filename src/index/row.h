@@ -93,6 +93,16 @@ bool contains_fact(std::string_view values, std::initializer_list<pb::Record::Fa
 std::vector<pb::Record> select_records(std::string_view values,
                                        std::initializer_list<pb::Record::FactCase> facts);
 
+// What storing a leg row needs to know of its records.
+struct LegRowSummary {
+  Timestamp last_time = 0;
+  std::string tombstones;
+  bool is_kept = false;
+  std::string search_values;  // The records with a search entry.
+};
+
+LegRowSummary summarize_leg_row(std::string_view values);
+
 // Returns an empty message if `bytes` is malformed.
 template <typename Message>
 Message parse_message(std::string_view bytes) {

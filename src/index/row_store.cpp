@@ -177,6 +177,23 @@ Status RowStore::store_rows(const std::vector<pb::Row>& rows, Timestamp now) {
   return table_.store_rows(new_rows, is_unsealed, now);
 }
 
+StatusOr<std::vector<std::string>> RowStore::store_copied_rows(size_t shard, std::vector<CopiedRow> rows,
+                                                               Timestamp now) {
+  RETURN_IF_ERROR(table_.remove_unstorable_rows(rows, now));
+  // The lock waits for the values that `calls_` has and `buffer_` does not yet.
+  const auto is_buffered = [&](const CopiedRow& row) {
+    const std::lock_guard lock(buffering_mutex_);
+    return !buffer_.get_values(row.key).empty();
+  };
+  written_shards_ |= get_shard_bit(shard);
+  RETURN_IF_ERROR(calls_.store_copied_rows(shard, rows, is_buffered, [&](std::vector<Mutation> mutations) {
+    return table_.store_copied_rows(rows, std::move(mutations), now);
+  }));
+  std::vector<std::string> keys;
+  for (CopiedRow& row : rows) keys.push_back(std::move(row.key));
+  return keys;
+}
+
 Status RowStore::trim_journal() {
   // A batch is in the active file before it is in the buffer, so the order of these reads matters.
   const Timestamp active_file_id = journal_.get_active_file_id();
@@ -336,7 +353,10 @@ StatusOr<pb::SearchResponse> RowStore::search_calls(pb::SearchRequest request, S
 StatusOr<pb::ListDigestsResponse> RowStore::list_digests(const pb::ListDigestsRequest& request,
                                                          Timestamp now) const {
   if (request.source() == pb::ListDigestsRequest::TABLE) {
-    return table_.list_chunks(request.shards(), request.start_key(), kListedDigestCount);
+    const bool includes_content = request.chunk_limit() != 0;
+    return table_.list_chunks(request.shards(), request.start_key(),
+                              includes_content ? request.chunk_limit() : kListedDigestCount,
+                              includes_content);
   }
   if (request.source() == pb::ListDigestsRequest::CHANGE_LOG) {
     return table_.list_changes(request.shards(), request.log_position(), kListedDigestCount, now);

@@ -43,6 +43,10 @@ class RowStore {
   StatusOr<bool> remove_expired_data(Timestamp now);
   Status remove_expired_coverage(Timestamp now) { return table_.remove_expired_coverage(now); }
   Status trim_journal();
+  // Stores those `rows` of `shard` of which this store has no value, and returns their keys. They are durable
+  // after the next KeyValueStore::sync_data.
+  StatusOr<std::vector<std::string>> store_copied_rows(size_t shard, std::vector<CopiedRow> rows,
+                                                       Timestamp now);
   // Continues with empty tables.
   Status quarantine_tables(Timestamp now);
   // Copies some readable rows from the quarantined tables. Once it has copied all, it returns the positions

@@ -21,6 +21,7 @@ constexpr Duration kCoverageMargin = 2 * kInactivityTimeout;
 // A replica that was away for longer compares all rows instead.
 constexpr Duration kMaxLogAge = 3 * kDay;
 constexpr size_t kMaxExpiredChunkCount = 4096;
+constexpr size_t kMaxListedContentSize = size_t{4} << 20;
 // A tombstone never expires, because an old disk can hold a kept call for any time. It still has an expiry
 // entry, so that the last key of its table file, which RocksDB copies to its manifest, is no search key.
 constexpr Timestamp kTombstoneRetentionStart = kMaxTimestamp - 1;
@@ -45,27 +46,6 @@ KeyRange get_leg_range(size_t shard) {
 
 std::string make_purge_key(std::string_view start) {
   return (make_table_prefix(Table::kMetadata) + "purge/").append(start);
-}
-
-// What storing a leg row needs to know of its records.
-struct LegRowSummary {
-  Timestamp last_time = 0;
-  std::string tombstones;
-  bool is_kept = false;
-  std::string search_values;  // The records with a search entry.
-};
-
-LegRowSummary summarize_leg_row(std::string_view values) {
-  LegRowSummary summary;
-  while (const auto value = take_value(values)) {
-    const RecordHeader header = read_record_header(*value);
-    summary.last_time = std::max(summary.last_time, header.time);
-    if (header.fact == pb::Record::kDeletion) append_value(summary.tombstones, *value);
-    summary.is_kept |= header.fact == pb::Record::kKeep;
-    if (header.fact == pb::Record::kKeep || header.fact == pb::Record::kSeal)
-      append_value(summary.search_values, *value);
-  }
-  return summary;
 }
 
 // `values` are the canonical ones of a catalog or coverage row. Coverage is not in the expiry queue.
@@ -139,6 +119,39 @@ Status RowTable::store_rows(const std::vector<pb::Row>& rows, const LegPredicate
                             Timestamp now) {
   Update update{.now = now};
   for (const pb::Row& row : rows) RETURN_IF_ERROR(add_row(row, is_unsealed, update));
+  return write_update(update);
+}
+
+Status RowTable::remove_unstorable_rows(std::vector<CopiedRow>& rows, Timestamp now) const {
+  if (rows.empty()) return absl::OkStatus();
+  const auto [first, last] = std::ranges::minmax_element(rows, {}, &CopiedRow::key);
+  absl::flat_hash_set<std::string> stored_keys;
+  RETURN_IF_ERROR(store_.scan_range({first->key, get_row_range(last->key).end},
+                                    [&](std::string_view chunk_key, std::string_view) {
+                                      stored_keys.emplace(get_chunk_row_key(chunk_key));
+                                      return true;
+                                    }));
+  std::erase_if(rows, [&](const CopiedRow& row) {
+    return stored_keys.contains(row.key) ||
+           std::ranges::min_element(row.chunks, {}, &CopiedRow::Chunk::last_time)->last_time <
+               get_expiry_horizon(now);
+  });
+  return absl::OkStatus();
+}
+
+Status RowTable::store_copied_rows(std::span<CopiedRow> rows, std::vector<Mutation> mutations,
+                                   Timestamp now) {
+  Update update{.now = now, .mutations = std::move(mutations)};
+  for (CopiedRow& row : rows) {
+    for (CopiedRow::Chunk& chunk : row.chunks)
+      add_compressed_chunk(chunk.digest, std::move(chunk.content), chunk.last_time, update);
+    std::ranges::move(row.search_mutations, std::back_inserter(update.mutations));
+  }
+  return write_update(update);
+}
+
+Status RowTable::write_update(Update& update) {
+  const Timestamp now = update.now;
   const Timestamp position = std::max(now, log_position_ + 1);
   update.mutations.push_back(
       {Mutation::Kind::kPut, make_log_key(position), update.changes.SerializeAsString()});
@@ -215,9 +228,13 @@ void RowTable::erase_range(KeyRange range, Update& update) {
 }
 
 void RowTable::add_chunk(const std::string& key, const std::string& values, Timestamp retention_start,
-                         Update& update) const {
-  const pb::RowDigest chunk = make_row_digest(key, values);
-  update.mutations.push_back({Mutation::Kind::kPut, make_chunk_key(chunk), compress_chunk(key, values)});
+                         Update& update) {
+  add_compressed_chunk(make_row_digest(key, values), compress_chunk(key, values), retention_start, update);
+}
+
+void RowTable::add_compressed_chunk(const pb::RowDigest& chunk, std::string content,
+                                    Timestamp retention_start, Update& update) {
+  update.mutations.push_back({Mutation::Kind::kPut, make_chunk_key(chunk), std::move(content)});
   *update.changes.add_digests() = chunk;
   if (retention_start < kMaxTimestamp) *update.expiries[retention_start / kMinute].add_digests() = chunk;
 }
@@ -357,8 +374,9 @@ StatusOr<bool> RowTable::contains_chunk(const pb::RowDigest& chunk) const {
 }
 
 StatusOr<pb::ListDigestsResponse> RowTable::list_chunks(ShardMask shards, const std::string& start_key,
-                                                        size_t limit) const {
+                                                        size_t limit, bool includes_content) const {
   pb::ListDigestsResponse response;
+  size_t content_size = 0;
   response.set_log_position(log_position_);
   std::vector<KeyRange> ranges = {{make_table_prefix(Table::kCatalog), make_table_prefix(Table::kLegs)}};
   for (size_t shard = 0; shard < kShardCount; ++shard) {
@@ -368,11 +386,14 @@ StatusOr<pb::ListDigestsResponse> RowTable::list_chunks(ShardMask shards, const 
     range.start = std::max(range.start, start_key);
     if (response.has_more() || range.start >= range.end) continue;
     RETURN_IF_ERROR(store_.scan_range(range, [&](std::string_view chunk_key, std::string_view chunk) {
-      if (static_cast<size_t>(response.digests_size()) == limit) {
+      if (static_cast<size_t>(response.digests_size()) == limit || content_size >= kMaxListedContentSize) {
         response.set_has_more(true);
         response.set_next_key(std::string(chunk_key));
       } else if (get_row_shards(chunk_key) & shards) {
-        *response.add_digests() = get_chunk_digest(chunk_key, chunk);
+        pb::RowDigest& listed = *response.add_digests() = get_chunk_digest(chunk_key, chunk);
+        if (includes_content && get_table(chunk_key) == Table::kLegs && chunk.size() <= kMaxListedContentSize)
+          listed.set_chunk(chunk.data(), chunk.size());
+        content_size += listed.chunk().size();
       }
       return !response.has_more();
     }));

@@ -5,7 +5,7 @@
 #include <atomic>
 
 #include "base/range_set.h"
-#include "index/row.h"
+#include "index/copied_rows.h"
 #include "index/search_key_sweep.h"
 
 namespace callcap {
@@ -35,6 +35,10 @@ class RowTable {
   // Checks the format version. Returns the keys of the rows that were unsealed when they were last stored.
   StatusOr<std::vector<std::string>> open_table(Timestamp now);
   Status store_rows(const std::vector<pb::Row>& rows, const LegPredicate& is_unsealed, Timestamp now);
+  // Removes those of `rows` of which the table has a chunk, or of which a chunk has expired.
+  Status remove_unstorable_rows(std::vector<CopiedRow>& rows, Timestamp now) const;
+  // Writes `rows` and `mutations` atomically. Leaves only the keys of `rows` valid.
+  Status store_copied_rows(std::span<CopiedRow> rows, std::vector<Mutation> mutations, Timestamp now);
   // Removes the markers of the legs that have been sealed since their rows were last stored.
   Status remove_stale_markers(const LegPredicate& is_unsealed);
   // Removes some of what is past retention. Returns true if there may be more.
@@ -56,8 +60,8 @@ class RowTable {
   StatusOr<pb::Row> read_row(const std::string& key) const;
   StatusOr<std::vector<pb::Row>> read_rows(const KeyRange& range, size_t limit) const;
   StatusOr<bool> contains_chunk(const pb::RowDigest& chunk) const;
-  StatusOr<pb::ListDigestsResponse> list_chunks(ShardMask shards, const std::string& start_key,
-                                                size_t limit) const;
+  StatusOr<pb::ListDigestsResponse> list_chunks(ShardMask shards, const std::string& start_key, size_t limit,
+                                                bool includes_content) const;
   // Lists the chunks stored after `log_position`. Returns OutOfRange if the log does not have that position.
   StatusOr<pb::ListDigestsResponse> list_changes(ShardMask shards, Timestamp log_position, size_t limit,
                                                  Timestamp now) const;
@@ -71,8 +75,11 @@ class RowTable {
   Status add_row(const pb::Row& row, const LegPredicate& is_unsealed, Update& update);
   Status take_stored_values(const std::string& key, std::string& values, Update& update);
   void erase_range(KeyRange range, Update& update);
-  void add_chunk(const std::string& key, const std::string& values, Timestamp retention_start,
-                 Update& update) const;
+  static void add_chunk(const std::string& key, const std::string& values, Timestamp retention_start,
+                        Update& update);
+  static void add_compressed_chunk(const pb::RowDigest& chunk, std::string content, Timestamp retention_start,
+                                   Update& update);
+  Status write_update(Update& update);
   static std::string make_marker_key(Marker marker, std::string_view row_key);
   bool has_marker(Marker marker, std::string_view row_key) const;
   void set_marker(Marker marker, std::string_view row_key, bool is_set, Update& update) const;

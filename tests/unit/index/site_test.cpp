@@ -65,5 +65,17 @@ TEST_F(IndexSiteTest, ReplicaCatchesUpOverASlowLink) {
   EXPECT_GE(get_metric("index7", "index_repaired_rows_total"), 6000);
 }
 
+TEST_F(IndexSiteTest, EmptyReplicaCatchesUpIfEachRequestTakesLongerThanARound) {
+  start_sites();
+  publish_calls("call", 1000);
+  cluster->run_for(2 * kMinute);
+  const std::vector<std::string> expected_keys = list_keys("index7", "e");
+  cluster->get_links().delay_between_sites = 300 * kMillisecond;
+  restart_with_disk("index7", {});
+  cluster->run_for(5 * kMinute);
+  EXPECT_TRUE(get_status("index7").is_ready());
+  EXPECT_EQ(list_keys("index7", "e"), expected_keys);
+}
+
 }  // namespace
 }  // namespace callcap
