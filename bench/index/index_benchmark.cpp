@@ -202,8 +202,15 @@ class IndexBenchmark : private BenchmarkCluster {
         restart_node([this] { std::filesystem::remove_all(directory_ / kIndexNodes.back() / "index"); });
     const double first_cpu_seconds = get_seconds(CLOCK_PROCESS_CPUTIME_ID);
     double buffered_size = 0;
-    for (BenchmarkNode& node = *index_nodes_.back(); !node.get_status().is_ready(); sleep_seconds(0.1))
+    BenchmarkNode& node = *index_nodes_.back();
+    for (int step = 1; !node.get_status().is_ready(); ++step) {
+      sleep_seconds(0.1);
       buffered_size = std::max(buffered_size, get_metric(node, "index_buffered_bytes"));
+      if (step % 100 != 0) continue;
+      fmt::print("copying: {:.0f} rows, {:.0f} MB through the journal, {:.0f} shards remain\n",
+                 get_metric(node, "index_repaired_rows_total"), get_metric(node, "index_written_bytes_total") / 1e6,
+                 get_metric(node, "index_catching_up_shards"));
+    }
     const double seconds = get_seconds() - start;
     fmt::print(
         "empty disk: caught up in {:.1f} s, {:.0f} prefilled calls/s, {:.1f} cores for all nodes, {:.0f} "
