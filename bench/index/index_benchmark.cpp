@@ -208,7 +208,8 @@ class IndexBenchmark : private BenchmarkCluster {
       buffered_size = std::max(buffered_size, get_metric(node, "index_buffered_bytes"));
       if (step % 100 != 0) continue;
       fmt::print("copying: {:.0f} rows, {:.0f} MB through the journal, {:.0f} shards remain\n",
-                 get_metric(node, "index_repaired_rows_total"), get_metric(node, "index_written_bytes_total") / 1e6,
+                 get_metric(node, "index_repaired_rows_total"),
+                 get_metric(node, "index_written_bytes_total") / 1e6,
                  get_metric(node, "index_catching_up_shards"));
     }
     const double seconds = get_seconds() - start;

@@ -9,7 +9,7 @@ namespace {
 
 std::optional<CopiedRow> prepare_row(std::span<const pb::RowDigest* const> chunks) {
   CopiedRow row{.key = chunks.front()->key()};
-  if (!is_valid_row_key(row.key) || get_table(row.key) != Table::kLegs) return std::nullopt;
+  if (!is_leg_key(row.key)) return std::nullopt;
   std::string values;
   std::string seals;
   for (const pb::RowDigest* listed : chunks) {

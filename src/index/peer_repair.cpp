@@ -21,9 +21,7 @@ constexpr Duration kTargetWindowDuration = kSecond;
 constexpr RpcMethod<WithAttachments<pb::ReadRowsRequest>, pb::ReadRowsResponse> kCopyRows{kReadRows.name};
 constexpr RpcMethod<WithAttachments<pb::ListDigestsRequest>, pb::ListDigestsResponse> kCopyChunks{
     kListDigests.name};
-constexpr size_t kPreparedChunkCount = 1024;  // Per job.
-
-bool is_leg_key(std::string_view key) { return key.starts_with(static_cast<char>(Table::kLegs)); }
+constexpr size_t kPreparedChunkCount = 512;  // Per job.
 
 pb::RepairCursor& find_or_add_cursor(pb::RepairProgress& progress, std::string peer) {
   for (pb::RepairCursor& cursor : *progress.mutable_cursors()) {
@@ -160,7 +158,7 @@ Task<Status> PeerRepair::compare_table_page() {
   };
   const int64_t leg_count = count_legs();
   if (request.chunk_limit() != 0) CO_RETURN_IF_ERROR(co_await store_listed_chunks(listing));
-  CO_ASSIGN_OR_RETURN(const std::vector<std::string> keys, co_await find_differing_keys(listing));
+  CO_ASSIGN_OR_RETURN(const std::vector<std::string> keys, co_await find_differing_keys(request, listing));
   const int64_t missing_count = leg_count - count_legs() + std::ranges::count_if(keys, is_leg_key);
   scan_.copies_chunks = is_new_shard && 2 * missing_count > leg_count;
   // The next request is for the same page.
@@ -222,7 +220,7 @@ Task<StatusOr<pb::ListDigestsResponse>> PeerRepair::repair_source(pb::ListDigest
 
 Task<StatusOr<pb::ListDigestsResponse>> PeerRepair::repair_page(const pb::ListDigestsRequest& request) {
   CO_ASSIGN_OR_RETURN(pb::ListDigestsResponse listing, co_await read_listing(request));
-  CO_ASSIGN_OR_RETURN(const std::vector<std::string> keys, co_await find_differing_keys(listing));
+  CO_ASSIGN_OR_RETURN(const std::vector<std::string> keys, co_await find_differing_keys(request, listing));
   CO_RETURN_IF_ERROR(co_await repair_rows(keys));
   co_return listing;
 }
@@ -245,8 +243,11 @@ Task<StatusOr<pb::ListDigestsResponse>> PeerRepair::read_listing(const pb::ListD
 }
 
 Task<StatusOr<std::vector<std::string>>> PeerRepair::find_differing_keys(
-    const pb::ListDigestsResponse& listing) {
-  return read_store([this, &listing] { return replica_.get_store().find_differing_keys(listing); });
+    const pb::ListDigestsRequest& request, const pb::ListDigestsResponse& listing) {
+  const bool is_table_page = request.source() == pb::ListDigestsRequest::TABLE;
+  return read_store([this, &listing, is_table_page] {
+    return replica_.get_store().find_differing_keys(listing, is_table_page);
+  });
 }
 
 Task<Status> PeerRepair::repair_rows(std::span<const std::string> keys) {

@@ -56,7 +56,8 @@ class PeerRepair {
                                                         ShardMask shards);
   Task<StatusOr<pb::ListDigestsResponse>> repair_page(const pb::ListDigestsRequest& request);
   Task<StatusOr<pb::ListDigestsResponse>> read_listing(const pb::ListDigestsRequest& request);
-  Task<StatusOr<std::vector<std::string>>> find_differing_keys(const pb::ListDigestsResponse& listing);
+  Task<StatusOr<std::vector<std::string>>> find_differing_keys(const pb::ListDigestsRequest& request,
+                                                               const pb::ListDigestsResponse& listing);
   Task<Status> repair_rows(std::span<const std::string> keys);
   void adapt_window(size_t row_count, Timestamp start_time, const Status& status);
   Task<Status> copy_window(std::span<const std::string> keys);

@@ -43,6 +43,9 @@ std::string make_catalog_key(std::string_view name);
 std::string make_coverage_key(int64_t day, std::string_view node);
 // The rows that the seal of a call needs at `now`, unless the call lasted for hours.
 std::vector<std::string> list_recent_coverage_keys(std::string_view node, Timestamp now);
+inline bool is_leg_key(std::string_view key) {
+  return key.size() == kLegKeySize && get_table(key) == Table::kLegs;
+}
 bool is_valid_row_key(std::string_view key);
 // A coverage row belongs to all shards, and any other row to one.
 ShardMask get_row_shards(std::string_view key);

@@ -372,12 +372,20 @@ StatusOr<pb::ListDigestsResponse> RowStore::list_digests(const pb::ListDigestsRe
   return response;
 }
 
-StatusOr<std::vector<std::string>> RowStore::find_differing_keys(
-    const pb::ListDigestsResponse& listing) const {
+StatusOr<std::vector<std::string>> RowStore::find_differing_keys(const pb::ListDigestsResponse& listing,
+                                                                 bool is_table_page) const {
+  // One scan finds most chunks of a page.
+  std::vector<std::string> stored_keys;
+  const auto first_leg = std::ranges::find_if(listing.digests(), is_leg_key, &pb::RowDigest::key);
+  if (is_table_page && first_leg != listing.digests().end() &&
+      is_leg_key(listing.digests().rbegin()->key())) {
+    ASSIGN_OR_RETURN(stored_keys,
+                     table_.list_chunk_keys(first_leg->key(), listing.digests().rbegin()->key()));
+  }
   std::set<std::string> keys;
   for (const pb::RowDigest& listed : listing.digests()) {
     const std::string& key = listed.key();
-    if (!is_valid_row_key(key)) continue;
+    if (!is_valid_row_key(key) || std::ranges::binary_search(stored_keys, make_chunk_key(listed))) continue;
     if (make_row_digest(key, merge_values(key, buffer_.get_values(key))).digest() == listed.digest())
       continue;
     ASSIGN_OR_RETURN(const bool is_stored, table_.contains_chunk(listed));

@@ -69,7 +69,8 @@ class RowStore {
                                             std::vector<std::string> unsealed_positions, Timestamp now) const;
   StatusOr<pb::ListDigestsResponse> list_digests(const pb::ListDigestsRequest& request, Timestamp now) const;
   // Returns the keys of the listed rows in which the peer may have values that this store lacks.
-  StatusOr<std::vector<std::string>> find_differing_keys(const pb::ListDigestsResponse& listing) const;
+  StatusOr<std::vector<std::string>> find_differing_keys(const pb::ListDigestsResponse& listing,
+                                                         bool is_table_page) const;
   // Returns the values of `response` that this store lacks.
   StatusOr<pb::RowBatch> find_missing_values(const pb::ReadRowsResponse& response) const;
 

@@ -21,6 +21,7 @@ constexpr Duration kCoverageMargin = 2 * kInactivityTimeout;
 // A replica that was away for longer compares all rows instead.
 constexpr Duration kMaxLogAge = 3 * kDay;
 constexpr size_t kMaxExpiredChunkCount = 4096;
+constexpr size_t kMaxScannedKeyCount = 16'384;
 constexpr size_t kMaxListedContentSize = size_t{4} << 20;
 // A tombstone never expires, because an old disk can hold a kept call for any time. It still has an expiry
 // entry, so that the last key of its table file, which RocksDB copies to its manifest, is no search key.
@@ -125,14 +126,12 @@ Status RowTable::store_rows(const std::vector<pb::Row>& rows, const LegPredicate
 Status RowTable::remove_unstorable_rows(std::vector<CopiedRow>& rows, Timestamp now) const {
   if (rows.empty()) return absl::OkStatus();
   const auto [first, last] = std::ranges::minmax_element(rows, {}, &CopiedRow::key);
-  absl::flat_hash_set<std::string> stored_keys;
-  RETURN_IF_ERROR(store_.scan_range({first->key, get_row_range(last->key).end},
-                                    [&](std::string_view chunk_key, std::string_view) {
-                                      stored_keys.emplace(get_chunk_row_key(chunk_key));
-                                      return true;
-                                    }));
+  ASSIGN_OR_RETURN(const std::vector<std::string> stored_keys, list_chunk_keys(first->key, last->key));
   std::erase_if(rows, [&](const CopiedRow& row) {
-    return stored_keys.contains(row.key) ||
+    const auto stored_key = std::ranges::lower_bound(stored_keys, row.key);
+    const bool may_be_stored = stored_key == stored_keys.end() ? stored_keys.size() == kMaxScannedKeyCount
+                                                               : stored_key->starts_with(row.key);
+    return may_be_stored ||
            std::ranges::min_element(row.chunks, {}, &CopiedRow::Chunk::last_time)->last_time <
                get_expiry_horizon(now);
   });
@@ -365,6 +364,17 @@ StatusOr<std::vector<pb::Row>> RowTable::read_rows(const KeyRange& range, size_t
   }));
   RETURN_IF_ERROR(status);
   return rows;
+}
+
+StatusOr<std::vector<std::string>> RowTable::list_chunk_keys(const std::string& first_row_key,
+                                                             const std::string& last_row_key) const {
+  std::vector<std::string> keys;
+  RETURN_IF_ERROR(store_.scan_range({first_row_key, get_row_range(last_row_key).end},
+                                    [&](std::string_view key, std::string_view) {
+                                      keys.emplace_back(key);
+                                      return keys.size() < kMaxScannedKeyCount;
+                                    }));
+  return keys;
 }
 
 StatusOr<bool> RowTable::contains_chunk(const pb::RowDigest& chunk) const {

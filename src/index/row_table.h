@@ -59,6 +59,9 @@ class RowTable {
   // Returned values are not canonical.
   StatusOr<pb::Row> read_row(const std::string& key) const;
   StatusOr<std::vector<pb::Row>> read_rows(const KeyRange& range, size_t limit) const;
+  // Returns the chunk keys of a range of leg rows in their order, or the first ones if they are many.
+  StatusOr<std::vector<std::string>> list_chunk_keys(const std::string& first_row_key,
+                                                     const std::string& last_row_key) const;
   StatusOr<bool> contains_chunk(const pb::RowDigest& chunk) const;
   StatusOr<pb::ListDigestsResponse> list_chunks(ShardMask shards, const std::string& start_key, size_t limit,
                                                 bool includes_content) const;
