@@ -34,9 +34,10 @@ pb::RepairCursor& find_or_add_cursor(pb::RepairProgress& progress, std::string p
 
 }  // namespace
 
-PeerRepair::PeerRepair(NodeContext& context, Replica& replica, std::string peer)
+PeerRepair::PeerRepair(NodeContext& context, Replica& replica, CopyClaims& claims, std::string peer)
     : context_(context),
       replica_(replica),
+      claims_(claims),
       cursor_(find_or_add_cursor(replica.get_progress(), std::move(peer))),
       last_round_time_(context.loop.get_monotonic_time()) {}
 
@@ -118,26 +119,24 @@ void PeerRepair::advance_complete_times(const pb::ListDigestsResponse& changes) 
   }
 }
 
-// Each shard has one peer that takes it first, so that the others find its rows already copied.
-ShardMask PeerRepair::select_scanned_shard(ShardMask shards) const {
-  const ShardMask missing = shards & ~replica_.get_current_shards();
-  const std::shared_ptr<const ShardLayout> layout = replica_.get_layout();
-  for (const size_t shard : list_shards(missing)) {
-    const auto& nodes = layout->map.shards(static_cast<int>(shard)).nodes();
-    std::vector<std::string> peers(nodes.begin(), nodes.end());
-    std::erase(peers, context_.name);
-    if (!peers.empty() && peers[hash_integer(shard) % peers.size()] == cursor_.peer())
-      return get_shard_bit(shard);
-  }
-  return get_shard_bit(std::countr_zero(missing != 0 ? missing : shards));
+ShardMask PeerRepair::get_foreign_claims() const {
+  ShardMask shards = 0;
+  for (const auto& [peer, shard] : claims_) shards |= peer == cursor_.peer() ? 0 : shard;
+  return shards;
 }
 
 Task<Status> PeerRepair::compare_tables(ShardMask shards) {
   const Timestamp deadline = context_.loop.get_monotonic_time() + kMaxTableScanDuration;
-  while (const ShardMask remaining = shards & ~cursor_.shards()) {
-    if (scan_.shard == 0) scan_.shard = select_scanned_shard(remaining);
+  while (ShardMask remaining = shards & ~cursor_.shards()) {
+    if (const ShardMask unclaimed = remaining & ~get_foreign_claims()) remaining = unclaimed;
+    if (!(scan_.shard & remaining)) {
+      const ShardMask missing = remaining & ~replica_.get_current_shards();
+      scan_ = {.shard = get_shard_bit(std::countr_zero(missing != 0 ? missing : remaining))};
+    }
     if (context_.loop.get_monotonic_time() >= deadline) break;
-    CO_RETURN_IF_ERROR(co_await compare_table_page());
+    const Status status = co_await compare_table_page();
+    claims_[cursor_.peer()] = status.ok() && scan_.copies_chunks ? scan_.shard & ~get_foreign_claims() : 0;
+    CO_RETURN_IF_ERROR(status);
   }
   co_return absl::OkStatus();
 }

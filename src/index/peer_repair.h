@@ -4,11 +4,15 @@
 
 namespace callcap {
 
+// By peer, the shard whose chunks are being copied from it. Other peers take that shard last, so that each
+// chunk is sent once.
+using CopyClaims = std::map<std::string, ShardMask>;
+
 // Copies what one peer has and the local replica lacks, for the shards that they share. Used on the event
 // loop only.
 class PeerRepair {
  public:
-  PeerRepair(NodeContext& context, Replica& replica, std::string peer);
+  PeerRepair(NodeContext& context, Replica& replica, CopyClaims& claims, std::string peer);
 
   // Reads the peer's change log from the saved cursor. A shard without a cursor is first compared in full,
   // over as many rounds as that takes. The first round after that, a start or a disconnection also compares
@@ -46,7 +50,7 @@ class PeerRepair {
   template <typename Function>
   Task<std::invoke_result_t<Function>> read_store(Function function);
   void advance_complete_times(const pb::ListDigestsResponse& changes);
-  ShardMask select_scanned_shard(ShardMask shards) const;
+  ShardMask get_foreign_claims() const;
   Task<Status> compare_tables(ShardMask shards);
   Task<Status> compare_table_page();
   // Removes the chunks that it has stored from `listing`.
@@ -65,6 +69,7 @@ class PeerRepair {
 
   NodeContext& context_;
   Replica& replica_;
+  CopyClaims& claims_;
   pb::RepairCursor& cursor_;
   uint64_t epoch_ = 0;  // At the start of the running round, as is `generation_`.
   uint64_t generation_ = 0;

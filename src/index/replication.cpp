@@ -48,7 +48,7 @@ Task<> Replication::follow_peers() {
       if (name == context_.name || peers_.contains(name)) continue;
       if (!node.is_index() && replica_.get_layout()->get_shards(name) == 0) continue;
       Peer& peer = peers_
-                       .emplace(name, Peer{.repair = {context_, replica_, name},
+                       .emplace(name, Peer{.repair = {context_, replica_, copy_claims_, name},
                                            .last_contact_time = context_.loop.get_monotonic_time()})
                        .first->second;
       context_.loop.spawn_task(exchange_states(name, peer));

@@ -73,6 +73,7 @@ class Replication {
   Replica& replica_;
   DeletionReplay deletion_replay_;
   WitnessGroup witnesses_;
+  CopyClaims copy_claims_;
   std::map<std::string, Peer> peers_;
   std::optional<DiskVerification> verification_;  // Set once the replica is open.
   Timestamp verification_start_time_ = 0;         // Monotonic.
