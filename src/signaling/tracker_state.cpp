@@ -4,15 +4,12 @@
 #include "records/conversions.h"
 #include "records/receipts.h"
 #include "signaling/binding_delivery.h"
-#include "signaling/leg_prefetch.h"
 
 namespace callcap::signaling {
 namespace {
 
 // A message and its forwarded copy give one record, and a refusal usually arrives before the first.
 constexpr Duration kPublicationDelay = 500 * kMillisecond;
-// A leg is assumed to stay in the CPU cache this long.
-constexpr Duration kCacheLifetime = 10 * kMillisecond;
 
 void serialize_scalars(auto& state, auto& archive) {
   archive.serialize_fields(state.now, state.node_names, state.admission, state.hep_coverage,
@@ -82,8 +79,6 @@ Leg* TrackerState::find_dialog_leg(std::string_view call_id, std::string_view fr
                                    std::string_view to_tag) const {
   const auto get_rank = [](const Leg* leg) { return !leg ? 0 : leg->has_sip ? 3 : leg->start != 0 ? 2 : 1; };
   Leg* forward = legs.find_leg(make_id(call_id, from_tag));
-  if (forward) prefetch_leg<0>(*forward);
-  if (forward && now > forward->last_signaling_time + kCacheLifetime) prefetch_leg<1>(*forward);
   if (forward && forward->has_sip) return forward;
   Leg* reverse = legs.find_leg(make_id(call_id, to_tag));
   return get_rank(reverse) > get_rank(forward) ? reverse : forward;
@@ -121,7 +116,7 @@ Leg* TrackerState::open_leg(const LegId& id) {
 }
 
 Leg& TrackerState::create_leg(const LegId& id) {
-  Leg& leg = legs.insert_leg({.id = id, .last_signaling_time = now});
+  Leg& leg = legs.insert_leg(std::make_unique<Leg>(Leg{.id = id, .last_signaling_time = now}));
   leg.call_start = now;
   leg.ancestry = {id};
   schedule_publication(leg);
@@ -203,16 +198,6 @@ void TrackerState::add_loss(const TimeRange& range) {
 void TrackerState::save_tables(ArchiveWriter& archive) const {
   serialize_scalars(*this, archive);
   archive(uint64_t{legs.size()});
-  const std::vector<Leg*> sorted = legs.list_legs();
-  for (size_t index = 0; index < sorted.size(); ++index) {
-    if (index + 8 < sorted.size()) {
-      prefetch_leg<0>(*sorted[index + 8]);
-      prefetch_leg<1>(*sorted[index + 6]);
-      prefetch_leg<2>(*sorted[index + 4]);
-      prefetch_leg<3>(*sorted[index + 2]);
-    }
-    archive(*sorted[index]);
-  }
 }
 
 void TrackerState::restore_tables(ArchiveReader& archive) {
@@ -220,11 +205,11 @@ void TrackerState::restore_tables(ArchiveReader& archive) {
   for (size_t index = 0; index < node_names.size(); ++index) node_ids[node_names[index]] = index;
   uint64_t leg_count = 0;
   for (archive(leg_count); leg_count > 0 && !archive.has_failed(); --leg_count) {
-    Leg restored;
-    archive(restored);
-    Leg& leg = legs.insert_leg(std::move(restored));
-    admission.set_leg_counted(leg, std::exchange(leg.is_counted, false));
-    index_restored_bindings(*this, leg);
+    Leg* leg = legs.restore_leg(archive);
+    if (!leg) return;
+    admission.set_leg_counted(*leg, std::exchange(leg->is_counted, false));
+    index_restored_bindings(*this, *leg);
+    legs.repack_idle_leg(*leg, now);
   }
 }
 
