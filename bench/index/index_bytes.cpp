@@ -87,7 +87,7 @@ void print_sizes(const char* source_directory) {
     parts[get_part_name(key)].push_back({Mutation::Kind::kPut, std::string(key), std::string(value)});
     return true;
   }));
-  const double call_count = parts["call records"].size();
+  const double call_count = parts["search terms"].size();
   fmt::print("{} calls, {:.0f} bytes per call\n", call_count, measure_compacted_size(*store) / call_count);
   for (const auto& [name, entries] : parts) {
     const std::unique_ptr<KeyValueStore> part = open_rocksdb_store(directory / name).value();

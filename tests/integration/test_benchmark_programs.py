@@ -2,6 +2,8 @@
 
 import json
 import re
+import shutil
+import subprocess
 
 import pytest
 from benchmark_support import run_module
@@ -43,6 +45,7 @@ TEXT_PROGRAMS = {
     "recording_sizes": ([RECORDING], [r"(\d+) bytes"]),
     "hook_benchmark": ([], [r"(\d+) frames per method"]),
 }
+TABLE_PROGRAMS = ("index_bytes", "fit_record_priors")
 PROGRAM_OF_BENCH_SCALE = "scale_node"
 
 
@@ -54,7 +57,15 @@ def run_benchmark(name, *arguments):
 def test_every_program_is_listed():
     build_files = "".join(path.read_text() for path in (REPOSITORY_ROOT / "bench").rglob("CMakeLists.txt"))
     names = set(re.findall(r"callcap_add_benchmark\((\w+)", build_files))
-    assert names == {*LIBRARY_PROGRAMS, *TEXT_PROGRAMS, PROGRAM_OF_BENCH_SCALE}
+    assert names == {*LIBRARY_PROGRAMS, *TEXT_PROGRAMS, *TABLE_PROGRAMS, PROGRAM_OF_BENCH_SCALE}
+
+
+def test_programs_read_the_tables_of_an_index(tmp_path):
+    tables = shutil.copytree(REPOSITORY_ROOT / "tests/data/index-v1/tables", tmp_path / "tables")
+    assert re.search(r"^1 calls, [1-9]\d* bytes per call", run_benchmark("index_bytes", tables))
+    priors = subprocess.check_output([BUILD_DIRECTORY / "fit_record_priors", tables])
+    assert len(priors) == (REPOSITORY_ROOT / "src/index/record_priors.bin").stat().st_size
+    assert len(set(priors)) > 1
 
 
 @pytest.mark.parametrize("name", LIBRARY_PROGRAMS)
