@@ -1,6 +1,7 @@
 #include "index/chunk.h"
 
 #include "cluster/compression.h"
+#include "fragment/byte_stream.h"
 #include "index/record_codec.h"
 
 namespace callcap {
@@ -9,6 +10,19 @@ namespace {
 constexpr uint64_t kMaxChunkSize = uint64_t{1} << 31;
 // The first byte of a chunk that is no zstd frame.
 constexpr char kRecordCodecMarker = 1;
+
+struct CodedChunk {
+  uint64_t last_minute = 0;
+  uint64_t seal_count = 0;
+  std::string_view records;
+};
+
+std::optional<CodedChunk> parse_coded_chunk(std::string_view chunk) {
+  if (!chunk.starts_with(kRecordCodecMarker)) return std::nullopt;
+  ByteReader reader(as_bytes(chunk.substr(1)));
+  const CodedChunk coded{reader.read_varint(), reader.read_varint(), as_text(reader.get_remaining())};
+  return reader.has_failed() ? std::nullopt : std::optional(coded);
+}
 
 }  // namespace
 
@@ -41,18 +55,41 @@ pb::RowDigest get_chunk_digest(std::string_view chunk_key, std::string_view chun
 }
 
 std::string compress_chunk(std::string_view key, std::string_view values) {
+  if (get_table(key) != Table::kLegs) return compress_frame(values);
+  Timestamp last_time = 0;
+  uint64_t seal_count = 0;
+  for (const std::string_view value : split_values(values)) {
+    const RecordHeader header = read_record_header(value);
+    last_time = std::max(last_time, header.time);
+    seal_count += header.fact == pb::Record::kSeal;
+  }
   std::string chunk(1, kRecordCodecMarker);
-  return get_table(key) == Table::kLegs && encode_records(values, chunk) ? chunk : compress_frame(values);
+  append_varint(chunk, last_time / kMinute);
+  append_varint(chunk, seal_count);
+  return encode_records(values, chunk) ? chunk : compress_frame(values);
 }
 
 Status decompress_chunk(std::string_view chunk_key, std::string_view chunk, std::string& values) {
   const size_t offset = values.size();
+  const std::optional<CodedChunk> coded = parse_coded_chunk(chunk);
   const bool is_valid =
-      chunk.starts_with(kRecordCodecMarker) && get_table(chunk_key) == Table::kLegs
-          ? decode_records(chunk.substr(1), values) && hash_text(std::string_view(values).substr(offset)) ==
-                                                           decode_key_integer(chunk_key, kLegKeySize)
+      coded && get_table(chunk_key) == Table::kLegs
+          ? decode_records(coded->records, values) && hash_text(std::string_view(values).substr(offset)) ==
+                                                          decode_key_integer(chunk_key, kLegKeySize)
           : decompress_frame(chunk, kMaxChunkSize, values);
   return is_valid ? absl::OkStatus() : absl::DataLossError("an index chunk is malformed");
+}
+
+std::optional<ChunkSummary> summarize_chunk(std::string_view chunk) {
+  std::string values;
+  if (const std::optional<CodedChunk> coded = parse_coded_chunk(chunk)) {
+    if (coded->seal_count != 0 && !decode_records(coded->records, values, coded->seal_count))
+      return std::nullopt;
+    return ChunkSummary{static_cast<Timestamp>(coded->last_minute * kMinute), std::move(values)};
+  }
+  if (!decompress_frame(chunk, kMaxChunkSize, values)) return std::nullopt;
+  LegRowSummary summary = summarize_leg_row(values);
+  return ChunkSummary{summary.last_time, std::move(summary.search_values)};
 }
 
 }  // namespace callcap

@@ -16,4 +16,12 @@ std::string compress_chunk(std::string_view key, std::string_view values);
 // Appends the values of `chunk` to `values`.
 Status decompress_chunk(std::string_view chunk_key, std::string_view chunk, std::string& values);
 
+struct ChunkSummary {
+  Timestamp last_time = 0;  // In the minute of its latest record.
+  std::string seals;
+};
+
+// Decodes as little of a leg's chunk as it can, and does not verify its digest.
+std::optional<ChunkSummary> summarize_chunk(std::string_view chunk);
+
 }  // namespace callcap

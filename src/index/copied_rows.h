@@ -21,8 +21,8 @@ struct CopiedRow {
   CallRecordVersions call_records;
 };
 
-// Returns the rows of `chunks`, which are in the order of their keys. Omits those that need the write path:
-// unsealed, kept, deleted and malformed rows, and rows of which a chunk has no content.
+// Returns the rows of `chunks`, which are in the order of their keys. Omits a row if the content of one of
+// its chunks is absent or malformed.
 std::vector<CopiedRow> prepare_copied_rows(std::span<const pb::RowDigest* const> chunks);
 
 }  // namespace callcap

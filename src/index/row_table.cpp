@@ -408,7 +408,27 @@ StatusOr<pb::ListDigestsResponse> RowTable::list_chunks(ShardMask shards, const 
       return !response.has_more();
     }));
   }
+  if (content_size != 0) RETURN_IF_ERROR(remove_marked_content(response));
   return response;
+}
+
+// The receiver must derive the markers of these rows from all their records.
+Status RowTable::remove_marked_content(pb::ListDigestsResponse& listing) const {
+  auto& chunks = *listing.mutable_digests();
+  const auto legs =
+      std::ranges::subrange(std::ranges::find_if(chunks, is_leg_key, &pb::RowDigest::key), chunks.end());
+  for (const Marker marker : {Marker::kUnsealed, Marker::kKept, Marker::kHasDeletion}) {
+    const std::string prefix = make_marker_key(marker, "");
+    RETURN_IF_ERROR(store_.scan_range({prefix + legs.front().key(), prefix + legs.back().key() + '\0'},
+                                      [&](std::string_view key, std::string_view) {
+                                        for (pb::RowDigest& chunk :
+                                             std::ranges::equal_range(legs, key.substr(prefix.size()),
+                                                                      std::less(), &pb::RowDigest::key))
+                                          chunk.clear_chunk();
+                                        return true;
+                                      }));
+  }
+  return absl::OkStatus();
 }
 
 StatusOr<pb::ListDigestsResponse> RowTable::list_changes(ShardMask shards, Timestamp log_position,

@@ -83,6 +83,7 @@ class RowTable {
   static void add_compressed_chunk(const pb::RowDigest& chunk, std::string content, Timestamp retention_start,
                                    Update& update);
   Status write_update(Update& update);
+  Status remove_marked_content(pb::ListDigestsResponse& listing) const;
   static std::string make_marker_key(Marker marker, std::string_view row_key);
   bool has_marker(Marker marker, std::string_view row_key) const;
   void set_marker(Marker marker, std::string_view row_key, bool is_set, Update& update) const;

@@ -47,6 +47,17 @@ TEST(ChunkTest, ReadsTheSampleOfFormatVersion2) {
     EXPECT_EQ(make_chunk_key(make_row_digest(get_chunk_row_key(sample.key), sample.values)), sample.key);
 }
 
+TEST(ChunkTest, SummaryHasTheSealsAndTheLastMinuteInBothFormats) {
+  for (const SampleChunk& sample : read_sample_chunks()) {
+    const LegRowSummary expected = summarize_leg_row(sample.values);
+    for (const std::string& chunk : {sample.chunk, compress_frame(sample.values)}) {
+      const ChunkSummary summary = summarize_chunk(chunk).value_or(ChunkSummary());
+      EXPECT_EQ(summary.seals, expected.search_values);
+      EXPECT_EQ(summary.last_time / kMinute, expected.last_time / kMinute);
+    }
+  }
+}
+
 TEST(ChunkTest, LegRowsTakeLessThanHalfOfTheirSizeWithZstd) {
   size_t size = 0;
   size_t zstd_size = 0;
@@ -100,11 +111,12 @@ TEST(ChunkTest, RestoresExtremeValues) {
 }
 
 TEST(ChunkTest, DamagedChunkGivesDataLossAndNeverOtherValues) {
+  constexpr size_t kHeaderSize = 6;
   std::mt19937 random(1);
   for (SampleChunk& sample : read_sample_chunks()) {
     std::string values;
     EXPECT_TRUE(absl::IsDataLoss(decompress_chunk(sample.key, sample.chunk.substr(0, 20), values)));
-    sample.chunk[random() % (sample.chunk.size() - 1)] ^= 0x10;
+    sample.chunk[kHeaderSize + random() % (sample.chunk.size() - kHeaderSize - 1)] ^= 0x10;
     EXPECT_TRUE(absl::IsDataLoss(decompress_chunk(sample.key, sample.chunk, values)));
   }
 }

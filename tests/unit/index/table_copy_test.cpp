@@ -119,13 +119,26 @@ class CopiedRowTest : public testing::Test {
   RowStore rows{*disk, store, kDay};
 };
 
-TEST_F(CopiedRowTest, UnsealedKeptAndDeletedRowsTakeTheWritePath) {
+TEST_F(CopiedRowTest, PeerSendsNoContentOfUnsealedKeptAndDeletedRows) {
   pb::Record keep = make_record(leg.get_id(), "", leg.start);
   keep.mutable_keep();
-  EXPECT_EQ(prepare_row({state, seal}).size(), 1u);
-  EXPECT_THAT(prepare_row({state}), IsEmpty());
-  EXPECT_THAT(prepare_row({state, seal, keep}), IsEmpty());
-  EXPECT_THAT(prepare_row({tombstone}), IsEmpty());
+  pb::RowBatch batch;
+  const std::vector<std::vector<pb::Record>> legs = {
+      {state, seal}, {state}, {state, seal, keep}, {tombstone}};
+  for (uint64_t index = 0; index < legs.size(); ++index) {
+    pb::Row& row = *batch.add_rows() = make_row(make_leg_key({2, index}), "");
+    for (const pb::Record& record : legs[index]) append_record(*row.mutable_values(), record);
+  }
+  ASSERT_TRUE(rows.write_batches({batch.SerializeAsString()}, kNow).ok());
+  ASSERT_TRUE(rows.flush_due_rows(kNow + kHour).ok());
+  pb::ListDigestsRequest request;
+  request.set_shards(kAllShards);
+  request.set_chunk_limit(10);
+  const pb::ListDigestsResponse listing = rows.list_digests(request, kNow).value();
+  ASSERT_EQ(listing.digests_size(), 4);
+  const std::vector<CopiedRow> copied = prepare_copied_rows({listing.digests().data(), 4});
+  ASSERT_EQ(copied.size(), 1u);
+  EXPECT_EQ(copied[0].key, batch.rows(0).key());
 }
 
 TEST_F(CopiedRowTest, BufferedOrStoredTombstoneRefusesTheCopyOfAPeerThatLacksIt) {
