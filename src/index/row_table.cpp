@@ -355,7 +355,7 @@ StatusOr<std::vector<pb::Row>> RowTable::read_rows(const KeyRange& range, size_t
       rows.push_back(make_row(std::string(key), ""));
     }
     pb::Row& row = rows.back();
-    if (!row.is_oversized()) status = decompress_chunk(chunk_key, chunk, *row.mutable_values());
+    if (!row.is_oversized()) status = chunk_cache_.append_values(chunk_key, chunk, *row.mutable_values());
     if (row.values().size() > kMaxRowSize) {
       row.set_is_oversized(true);
       row.clear_values();

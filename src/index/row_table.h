@@ -5,6 +5,7 @@
 #include <atomic>
 
 #include "base/range_set.h"
+#include "index/chunk_cache.h"
 #include "index/copied_rows.h"
 #include "index/search_key_sweep.h"
 
@@ -95,6 +96,7 @@ class RowTable {
   bool is_expiry_enabled_ = true;
   absl::flat_hash_set<std::string> markers_;  // The keys of Table::kMarkers.
   std::vector<KeyRange> erased_ranges_;
+  mutable ChunkCache chunk_cache_;
   SearchKeySweep search_key_sweep_{store_, [this](const std::string& key) { return read_row(key); }};
   int64_t first_unscanned_coverage_day_ = 0;
   std::atomic<Timestamp> log_position_ = 0;

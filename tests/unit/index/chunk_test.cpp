@@ -6,6 +6,7 @@
 
 #include "base/files.h"
 #include "cluster/compression.h"
+#include "index/chunk_cache.h"
 #include "index/record_codec.h"
 
 namespace callcap {
@@ -56,6 +57,19 @@ TEST(ChunkTest, SummaryHasTheSealsAndTheLastMinuteInBothFormats) {
       EXPECT_EQ(summary.last_time / kMinute, expected.last_time / kMinute);
     }
   }
+}
+
+TEST(ChunkTest, CacheDecodesAChunkAgainOnlyAfterManyOthers) {
+  const SampleChunk sample = read_sample_chunks().front();
+  ChunkCache cache;
+  std::string values;
+  ASSERT_EQ(cache.append_values(sample.key, sample.chunk, values), absl::OkStatus());
+  ASSERT_EQ(cache.append_values(sample.key, "malformed", values), absl::OkStatus());
+  EXPECT_EQ(values, sample.values + sample.values);
+  const std::string large_chunk = compress_frame(std::string(size_t{1} << 20, 0));
+  for (uint64_t index = 0; index < 5; ++index)
+    ASSERT_EQ(cache.append_values(make_leg_key({index, 0}), large_chunk, values), absl::OkStatus());
+  EXPECT_TRUE(absl::IsDataLoss(cache.append_values(sample.key, "malformed", values)));
 }
 
 TEST(ChunkTest, LegRowsTakeLessThanHalfOfTheirSizeWithZstd) {
