@@ -127,7 +127,7 @@ Status CallTable::store_copied_rows(size_t shard, std::vector<CopiedRow>& rows,
   Update update{rollup_position, RollupChanges(shard)};
   for (const CopiedRow& row : rows) {
     for (const auto& [id, version] : row.call_records) {
-      if (id.start >= expired_until_) RETURN_IF_ERROR(update_call(id, version, "", update));
+      if (id.start >= expired_until_) RETURN_IF_ERROR(update_call(id, version, update));
     }
   }
   RETURN_IF_ERROR(update.rollup_changes.append_mutations(store_, update.mutations));
