@@ -261,7 +261,7 @@ pb::Row make_record_row(pb::Record record) {
     const uint64_t field = reader.read_varint() >> 3;
     if (field == pb::Record::kTimeFieldNumber) {
       header.time = reader.read_varint();
-    } else if (field >= pb::Record::kLegState && field <= pb::Record::kWithheldOwners) {
+    } else if (field >= pb::Record::kLegState && field <= pb::Record::kEarlySeal) {
       header.fact = static_cast<pb::Record::FactCase>(field);
       break;
     } else if (const ByteView content = reader.read_sized_bytes(); field == pb::Record::kNodeFieldNumber) {

@@ -26,6 +26,7 @@ pb::Record make_substitute(pb::Record record, std::string_view writer) {
 bool may_write_record(const RecordHeader& record, std::string_view writer, bool is_store) {
   switch (record.fact) {
     case pb::Record::kSeal:
+    case pb::Record::kEarlySeal:
     case pb::Record::kKeep:
     case pb::Record::kDeletion:
       return false;
