@@ -37,7 +37,8 @@ export async function requestResource(path, {signal = getPageSignal(), token = g
   signal.addEventListener('abort', abortRequest);
   try {
     restartTimer();
-    response = await fetch(`v1/${path}`, {method, headers: {Authorization: `Bearer ${token}`}, signal: controller.signal});
+    response = await fetch(`v1/${path}`,
+      {method, headers: {Authorization: `Bearer ${token}`, Prefer: 'early-seal'}, signal: controller.signal});
     body = await new Response(response.body?.pipeThrough(new TransformStream({
       transform(chunk, output) {
         restartTimer();

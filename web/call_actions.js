@@ -10,7 +10,7 @@ const CHANGED_CALL_MESSAGE = 'The call has changed since this page was loaded. R
 /** The buttons that read a call's packets, and the areas that show their results or errors. */
 export class CallActions {
   /**
-   * @param {Manifest} manifest The page replaces it until the call is sealed.
+   * @param {Manifest} manifest The page replaces it until the call's final seal.
    * @param {boolean} mayReadMedia
    */
   constructor(manifest, mayReadMedia) {
@@ -24,6 +24,11 @@ export class CallActions {
 
   get isProvisional() {
     return this.manifest.state !== 'sealed';
+  }
+
+  /** False until the seal, and while that is early. */
+  get isFinal() {
+    return !this.isProvisional && this.manifest.final_sealed_at !== null;
   }
 
   /**

@@ -108,6 +108,8 @@ function createSummary(actions) {
     createHeading(manifest,
       [actions.createPlayButton(), actions.createDtmfButton(), actions.createRelatedDownloadButton(),
         actions.createDownloadButton(true), actions.createDownloadButton(false)]),
+    !actions.isProvisional && !actions.isFinal && createHtml('p', {class: 'muted early-seal'},
+      `Complete until ${formatTime(manifest.complete_until ?? '')}. The page adds any later packets within a minute.`),
     !actions.mayReadMedia && createHtml('p', {class: 'notice scope'},
       'Your token has scope “signaling”. The packet count is that of the whole call, but your download has no media, ' +
       'and media keys are masked.'));
@@ -143,7 +145,7 @@ function makeAddressUpdater() {
   };
 }
 
-/** The page of a call whose packets can be read. It follows a provisional call until the seal. */
+/** The page of a call whose packets can be read. It follows the call until its final seal. */
 class StoredCallPage {
   /**
    * @param {Manifest} manifest
@@ -168,14 +170,15 @@ class StoredCallPage {
 
   /** Returns the elements that depend on the manifest. */
   createParts() {
-    const {manifest, isProvisional} = this.actions;
+    const {manifest, isFinal} = this.actions;
     return [createSummary(this.actions), createMediaCards(this.actions),
       createHtml('div', {class: 'part'}, createLegCards(manifest)),
-      createHtml('div', {class: 'part'}, this.mayModify && !isProvisional && createRetentionCard(manifest, this.reloadPage))];
+      createHtml('div', {class: 'part'}, this.mayModify && isFinal && createRetentionCard(manifest, this.reloadPage))];
   }
 
   /** @param {Manifest} manifest */
   showManifest(manifest) {
+    if (manifest.state === 'sealed' && !manifest.final_sealed_at && manifest.revision === this.actions.manifest.revision) return;
     this.actions.manifest = manifest;
     this.updateAddress(manifest.id, this.actions.isProvisional);
     // updateNode keeps the listeners of old buttons, and the seal adds other buttons.
@@ -200,7 +203,7 @@ class StoredCallPage {
     this.carrierCard.suggestPeers(ladder);
   }
 
-  /** Loads the ladder, and repeats that with a new manifest until both are of a sealed call. */
+  /** Loads the ladder, and repeats that with a new manifest until both are of the final seal. */
   async followCall() {
     const signal = getPageSignal();
     for (let isFirst = true; ; isFirst = false) {
@@ -212,7 +215,7 @@ class StoredCallPage {
         }
         await this.loadLadder();
         this.refreshError.replaceChildren();
-        if (!this.actions.isProvisional) return;
+        if (this.actions.isFinal) return;
       } catch (error) {
         if (isCancellation(error)) return;
         if (!isFirst && error instanceof ApiError && error.status < 500) return this.reloadPage();

@@ -95,6 +95,8 @@ interface Manifest {
   end: string | null;
   end_reason?: string;
   is_end_confirmed?: boolean;
+  complete_until?: string | null;
+  final_sealed_at?: string | null;
   is_held?: boolean;
   may_include_other_call?: boolean;
   is_kept: boolean;

@@ -67,6 +67,7 @@ std::variant<ParsedRequest, HttpResponse> parse_request_head(std::string_view he
   if (!request.ok()) return make_error_response(request.status());
   request->method = format.omits_body ? "GET" : std::string(message.method_string());
   request->authorization = std::string(message[http::field::authorization]);
+  request->preferences = std::string(message[http::field::prefer]);
   return ParsedRequest{*std::move(request), format};
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
@@ -12,6 +13,12 @@ namespace {
 constexpr const char* kBusyHeader = "Callcap-Busy";
 
 }  // namespace
+
+bool HttpRequest::has_preference(std::string_view name) const {
+  const std::vector<std::string> names =
+      absl::StrSplit(absl::AsciiStrToLower(preferences), absl::ByAnyChar(", \t"));
+  return std::ranges::count(names, name) != 0;
+}
 
 std::string HttpRequest::get_parameter(const std::string& name) const {
   const auto parameter = parameters.find(name);

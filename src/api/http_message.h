@@ -17,7 +17,9 @@ struct HttpRequest {
   std::map<std::string, std::string> parameters;
   std::string authorization;
   std::string client_address;
+  std::string preferences;  // The header Prefer (RFC 7240).
 
+  bool has_preference(std::string_view name) const;
   // Returns the value without surrounding whitespace, or an empty string if the parameter is absent.
   std::string get_parameter(const std::string& name) const;
   StatusOr<bool> get_flag(const std::string& name) const;

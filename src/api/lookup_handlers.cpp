@@ -9,6 +9,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "api/early_seal_lookup.h"
 #include "api/handlers.h"
 #include "api/header_query.h"
 #include "api/new_call_lookup.h"
@@ -56,7 +57,21 @@ HttpResponse report_multiple_matches(ApiBackend& backend, const std::vector<pb::
   return make_json_response({{"state", "multiple_matches"}, {"message", message}, {"calls", calls}}, 300);
 }
 
-HttpResponse report_not_yet_sealed(pb::Manifest manifest, Timestamp now) {
+// Applies the header Prefer to the unsealed `manifest`. A modification needs the final seal.
+pb::Manifest select_revision(const ApiRequest& request, pb::Manifest manifest) {
+  ApiBackend& backend = request.backend;
+  if (request.http.has_preference("final-seal")) return manifest;
+  if (request.http.method != "GET") {
+    return backend.run_on_loop(
+        [&] { return wait_for_final_seal(backend.node, backend.index, std::move(manifest)); });
+  }
+  const bool is_urgent = request.http.has_preference("early-seal");
+  manifest = backend.run_on_loop(
+      [&] { return request_early_seal(backend.node, backend.index, std::move(manifest), is_urgent); });
+  return manifest.has_early_revision() ? manifest.early_revision() : manifest;
+}
+
+HttpResponse report_not_yet_sealed(const HttpRequest& http, pb::Manifest manifest, Timestamp now) {
   constexpr Duration kShortestSealDelay = 40 * kSecond;
   constexpr Duration kMaxRetryDelay = 10 * kSecond;
 
@@ -71,7 +86,9 @@ HttpResponse report_not_yet_sealed(pb::Manifest manifest, Timestamp now) {
       has_ended ? fmt::format("the call is not yet sealed: it ended at {} and is sealed within 60 s of that",
                               format_time(manifest.end()))
                 : "the call is not yet sealed: it is in progress and is sealed within 60 s of its end";
-  const Duration delay = has_ended ? manifest.end() + kShortestSealDelay - now : kMaxRetryDelay;
+  Duration delay = has_ended ? manifest.end() + kShortestSealDelay - now : kMaxRetryDelay;
+  const bool may_seal_early = has_ended ? manifest.has_early_seal_wait() : http.has_preference("early-seal");
+  if (may_seal_early && !http.has_preference("final-seal")) delay = 0;
   HttpResponse response = make_json_response(body, 409);
   response.headers["Retry-After"] = std::to_string(std::clamp(delay, kSecond, kMaxRetryDelay) / kSecond);
   return response;
@@ -187,12 +204,14 @@ ApiResult handle_call_request(const ApiRequest& request, CallHandler handler) {
     return report_multiple_matches(backend, manifests);
   }
   pb::Manifest& manifest = manifests.front();
+  if (manifest.state() == pb::Manifest::NOT_YET_SEALED) manifest = select_revision(request, std::move(manifest));
   if (manifest.state() == pb::Manifest::NOT_YET_SEALED && !is_provisional) {
     RETURN_IF_ERROR(request.write_audit_entry("show", manifest.id()));
-    return report_not_yet_sealed(std::move(manifest), backend.node.clock.get_time());
+    return report_not_yet_sealed(request.http, std::move(manifest), backend.node.clock.get_time());
   }
-  // A provisional dump has another comment than the sealed dump of the same packets.
-  const std::string prefix = manifest.state() == pb::Manifest::NOT_YET_SEALED ? "provisional " : "";
+  // A provisional dump has another comment than the sealed dump of the same packets, and so has an early one.
+  std::string prefix = manifest.state() == pb::Manifest::NOT_YET_SEALED ? "provisional " : "";
+  if (manifest.complete_until() != 0) prefix = format_time(manifest.complete_until());
   manifest.set_revision(fmt::format("{:016x}", hash_text(prefix + manifest.revision(), kDumpFormatVersion)));
   // The record of a shed call holds its numbers, so it can be erased too.
   if (manifest.state() == pb::Manifest::NOT_CAPTURED && handler != delete_call) {

@@ -39,6 +39,18 @@ Timestamp StreamHistory::get_run_end(size_t range_index) const {
   return get_last_packet_time(range_index);
 }
 
+bool StreamHistory::merge_next_range(size_t range_index) {
+  if (range_index + 1 == ranges.size()) return false;
+  StreamRange& range = ranges[range_index];
+  StreamRange& next = ranges[range_index + 1];
+  if (!range.verdict.is_attributed() || range.is_reported || next.is_reported ||
+      !range.verdict.has_same_owner(next.verdict))
+    return false;
+  if (next.verdict.evidence != Evidence::kContinuity) range.origins = std::move(next.origins);
+  ranges.erase(ranges.begin() + range_index + 1);
+  return true;
+}
+
 Timestamp StreamHistory::get_run_start(size_t range_index) const {
   const size_t limit = range_index - std::min(range_index, kMaxRunRangeCount);
   while (range_index > limit && ranges[range_index].is_continuous) --range_index;

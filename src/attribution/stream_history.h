@@ -200,6 +200,8 @@ struct StreamHistory {
   Timestamp get_run_end(size_t range_index) const;
   // The time of the last discontinuity before a range.
   Timestamp get_run_start(size_t range_index) const;
+  // Joins a range and the next one, if both have the same owner and no StreamRecord. Returns whether it did.
+  bool merge_next_range(size_t range_index);
 
   void serialize(auto& archive) {
     archive(key, first_sequence_number, first_time, ranges, dependents, last_time, last_prefix, counters,

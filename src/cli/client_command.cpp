@@ -60,6 +60,9 @@ void ConnectionOptions::add_options(CLI::App& command) {
       ->envname("CALLCAP_CA_FILE")
       ->type_name("FILE")
       ->group("Connection");
+  command.add_flag("--final-seal", needs_final_seal, "Count a call with an early seal as not yet sealed")
+      ->envname("CALLCAP_FINAL_SEAL")
+      ->group("Connection");
 }
 
 std::vector<std::string> ConnectionOptions::list_urls() const {
@@ -69,7 +72,7 @@ std::vector<std::string> ConnectionOptions::list_urls() const {
 StatusOr<ApiClient> ConnectionOptions::create_client() const {
   std::vector<std::string> url_list = list_urls();
   std::ranges::shuffle(url_list, std::random_device());  // Spreads the load of many clients.
-  return ApiClient::create_client({url_list, token.empty() ? load_session_token(url_list) : token, ca_file});
+  return ApiClient::create_client({url_list, token.empty() ? load_session_token(url_list) : token, ca_file, needs_final_seal ? "final-seal" : ""});
 }
 
 void TimeOptions::add_options(CLI::App& command) {

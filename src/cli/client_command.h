@@ -16,6 +16,7 @@ struct ConnectionOptions {
   std::string urls;
   std::string token;
   std::string ca_file;
+  bool needs_final_seal = false;
 
   void add_options(CLI::App& command);
   std::vector<std::string> list_urls() const;

@@ -48,6 +48,13 @@ StatusOr<ApiClient> ApiClient::create_client(ClientOptions options) {
   return ApiClient(std::move(options));
 }
 
+ApiClient ApiClient::add_preference(std::string_view name) const {
+  ApiClient client = *this;
+  std::string& preferences = client.options_.preferences;
+  preferences.append(preferences.empty() ? "" : ", ").append(name);
+  return client;
+}
+
 ApiClient ApiClient::clone_client(size_t index) const {
   ClientOptions options = options_;
   std::ranges::rotate(options.urls, options.urls.begin() + index % options.urls.size());

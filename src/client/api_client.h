@@ -17,6 +17,7 @@ struct ClientOptions {
   std::vector<std::string> urls;  // In order of preference.
   std::string token;
   std::string ca_file;  // Empty for the system's certificate authorities.
+  std::string preferences;  // The header Prefer of each request, unless empty.
 };
 
 struct ApiResponse {
@@ -40,6 +41,8 @@ class ApiClient {
   static StatusOr<ApiClient> create_client(ClientOptions options);
   // Returns a client for another thread. Consecutive values of `index` prefer different nodes.
   ApiClient clone_client(size_t index) const;
+  // Returns a client whose requests also have `name` in their header Prefer.
+  ApiClient add_preference(std::string_view name) const;
 
   // Any request but GET goes to only one node.
   StatusOr<ApiResponse> send_request(const std::string& method, const std::string& target) const;

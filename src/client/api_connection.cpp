@@ -61,6 +61,7 @@ std::string format_request(const ClientRequest& request, const NodeAddress& addr
   message.set(http::field::host, address.url.substr(address.url.rfind('/') + 1));
   message.set(http::field::accept_encoding, "zstd");
   if (!request.token.empty()) message.set(http::field::authorization, "Bearer " + request.token);
+  if (!request.preferences.empty()) message.set(http::field::prefer, request.preferences);
   message.prepare_payload();
   std::ostringstream head;
   head << message.base();

@@ -29,6 +29,7 @@ struct ClientRequest {
   // Takes the body after decompression, and returns false to end the request with Aborted. If it is null, the
   // body is stored in the response.
   std::function<bool(std::string_view)> consume_body;
+  std::string preferences;  // The header Prefer, unless empty.
 };
 
 // A persistent HTTPS connection to one node, which opens with its first request. One thread uses it at a

@@ -38,7 +38,7 @@ std::string render_summary(const Json& manifest) {
       std::max<Duration>(0, get_timestamp(manifest, "end") - get_timestamp(manifest, "start"));
   const bool is_in_progress = manifest.at("state") != "sealed" && get_timestamp(manifest, "end") == 0;
   return fmt::format(
-      "  {} -> {}, status {}, {}\n  Start {}, {}{} packets\n{}{}{}", get_text(manifest, "from"),
+      "  {} -> {}, status {}, {}\n  Start {}, {}{} packets\n{}{}{}{}", get_text(manifest, "from"),
       get_text(manifest, "to"),
       manifest.at("final_status") == 0 ? "unknown" : get_text(manifest, "final_status"),
       is_in_progress ? "in progress" : "ended by " + get_text(manifest, "end_reason"),
@@ -46,6 +46,9 @@ std::string render_summary(const Json& manifest) {
       get_text(manifest, "packet_count"),
       manifest.at("state") == "sealed" && !manifest.value("is_end_confirmed", true)
           ? "  The end is not confirmed: if the call continues, it is sealed again with its later packets\n"
+          : "",
+      manifest.at("state") == "sealed" && manifest.value("final_sealed_at", Json("")).is_null()
+          ? fmt::format("  Complete until {}: later packets give a new revision\n", get_text(manifest, "complete_until"))
           : "",
       manifest.value("may_include_other_call", false)
           ? "  It may include another call with the same Call-ID and From tag\n"

@@ -292,6 +292,10 @@ bool Engine::has_unpublished_leg(uint64_t call_id_hash) const {
   return implementation_->get_tracker().has_unpublished_leg(call_id_hash);
 }
 
+std::optional<CallTail> Engine::copy_call_tail(std::span<const LegId> legs) const {
+  return implementation_->copy_call_tail(legs);
+}
+
 std::vector<SharedBytes> Engine::take_log_batch() { return implementation_->get_log().take_batch(); }
 
 Status Engine::replay_log_batch(const SharedBytes& batch) { return implementation_->replay_batch(batch); }

@@ -60,6 +60,13 @@ struct EngineOutput {
   Timestamp state_start = 0;
 };
 
+// With the earlier output, this has every packet of one call before `end`.
+struct CallTail {
+  Timestamp end = 0;
+  std::vector<EmittedFragment> fragments;
+  std::vector<pb::Record> records;  // Of its streams.
+};
+
 struct EngineStatistics {
   uint64_t observation_count = 0;
   uint64_t observed_byte_count = 0;
@@ -123,6 +130,9 @@ class Engine {
   EngineStatistics get_statistics() const;
   // As Tracker::has_unpublished_leg.
   bool has_unpublished_leg(uint64_t call_id_hash) const;
+  // Returns a copy of what is buffered of the call with `legs`, or nothing unless it has ended cleanly on this
+  // node. Call it directly after take_output. It changes no state and no later output, so it is not logged.
+  std::optional<CallTail> copy_call_tail(std::span<const LegId> legs) const;
 
   // Returns the compact encoding of all inputs since the previous call, as pieces to concatenate. A new
   // engine retains nothing for it until the first call, so call it once before the first checkpoint.

@@ -4,6 +4,7 @@
 
 #include "base/directory_name.h"
 #include "correlate/bridge_search.h"
+#include "correlate/call_tail.h"
 #include "correlate/inherited_media.h"
 #include "correlate/trailing_streams.h"
 #include "fragment/archive.h"
@@ -576,6 +577,26 @@ EngineOutput EngineCore::take_output() {
   check_conservation(get_slice(complete_until_));
   state_.output.complete_until = complete_until_;
   return std::exchange(state_.output, {});
+}
+
+std::optional<CallTail> EngineCore::copy_call_tail(std::span<const LegId> legs) {
+  const TimeRange range = {complete_until_, state_.now + 1};
+  if (filters_.may_report_gap(range) || shared_addresses_.may_report_loss(range)) return std::nullopt;
+  // A recording rule examines each packet once, in the order of the slices.
+  const auto is_clean = [this](const LegId& leg) {
+    return tracker_->has_clean_end(leg) && !tracker_->has_unpublished_leg(leg.call_id_hash) &&
+           !tracker_->get_recording_evidence(leg, [](const std::string&) { return Timestamp{0}; });
+  };
+  if (!std::ranges::all_of(legs, is_clean)) return std::nullopt;
+  const std::optional<std::vector<StreamId>> streams = list_silent_streams(state_, legs, range.start);
+  if (!streams) return std::nullopt;
+  auto fragments = cutter_.copy_fragments(legs, *streams, log_, state_.now);
+  if (!fragments) return std::nullopt;
+  CallTail tail{state_.now, *std::move(fragments)};
+  for (const StreamId id : *streams)
+    std::ranges::move(reporter_.preview_records(*state_.streams.find_stream(id), legs),
+                      std::back_inserter(tail.records));
+  return tail;
 }
 
 EngineStatistics EngineCore::get_statistics() const {

@@ -17,6 +17,10 @@ class SharedAddressMonitor {
   // in which an address that this node has released has no successor. Call it before the node's coverage
   // passes the start of `range`.
   void report_losses(TimeRange range);
+  // False if report_losses will report nothing for `range`.
+  bool may_report_loss(TimeRange range) const {
+    return has_shared_address_ || !unowned_times_.get_intersection(range).is_empty();
+  }
 
   void serialize(auto& archive) { archive(resumption_times_); }
 

@@ -210,6 +210,17 @@ void StreamReporter::report_unsignaled_receiver(const Stream& stream, size_t ran
       TimeRange{range.start - kTimeTolerance, stream.get_last_packet_time(range_index) + kTimeTolerance});
 }
 
+std::vector<pb::Record> StreamReporter::preview_records(Stream stream, std::span<const LegId> legs) {
+  std::vector<pb::Record> output = std::exchange(state_.output.records, {});
+  for (size_t index = 0; index < stream.ranges.size(); ++index) {
+    while (stream.merge_next_range(index)) continue;
+    const StreamRange& range = stream.ranges[index];
+    if (!range.is_reported && std::ranges::count(legs, range.verdict.get_call().leg) != 0)
+      report_range(stream, index);
+  }
+  return std::exchange(state_.output.records, std::move(output));
+}
+
 void StreamReporter::report_range(const Stream& stream, size_t range_index) {
   const StreamRange& range = stream.ranges[range_index];
   const bool is_last = stream.ranges.size() == range_index + 1;

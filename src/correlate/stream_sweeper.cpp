@@ -107,13 +107,9 @@ size_t StreamSweeper::report_ended_ranges(Stream& stream, Timestamp horizon) {
     if (next ? next->start >= horizon || next->state == State::kPending
              : std::max(stream.last_time, stream.shed_until) >= horizon)
       break;
+    if (stream.merge_next_range(index)) continue;
     StreamRange& range = ranges[index];
     const bool is_due = range.verdict.is_attributed() && !range.is_reported;
-    if (is_due && next && !next->is_reported && range.verdict.has_same_owner(next->verdict)) {
-      if (next->verdict.evidence != Evidence::kContinuity) range.origins = std::move(next->origins);
-      ranges.erase(ranges.begin() + index + 1);
-      continue;
-    }
     if (is_due) reporter_.report_range(stream, index);
     range.is_reported |= is_due;
     ++index;

@@ -37,6 +37,7 @@ struct Attempt {
   bool outlasts_dialogs = false;    // Its server ended a dialog of its own while this attempt was pending.
   bool is_side_terminated = false;  // A BYE has ended this side of a B2BUA with the same tags on both.
   Timestamp alerting_time = 0;      // Of the first 18x response.
+  bool is_bye_accepted = false;     // A BYE between its hosts in the dialog of its answer has had a 2xx.
 
   bool is_pending() const { return end == 0; }
   bool was_pending(const SendTime& time) const {
@@ -46,7 +47,7 @@ struct Attempt {
     archive(transaction, source, destination, source_host, destination_host, start, end, deadline, status,
             has_request, is_repeated, sequence_number, rejection_tag_hash, answer_tag_hash, repeated_offer,
             end_delay, bye_time, contact_hash, branch_key, side, has_ack, outlasts_dialogs,
-            is_side_terminated, alerting_time);
+            is_side_terminated, alerting_time, is_bye_accepted);
   }
 };
 

@@ -114,9 +114,11 @@ class DialogState::Update {
   // A B2BUA that keeps the Call-ID and From tag can end one side of its leg long before the other.
   void record_bye_time() {
     for (Attempt& attempt : state_.attempts_) {
-      if (attempt.answer_tag_hash != event_.tag_hash || attempt.bye_time != 0 || !message_.is_request() ||
-          attempt.source_host != hop_.source.host || attempt.destination_host != hop_.destination.host)
+      if (attempt.answer_tag_hash != event_.tag_hash || attempt.source_host != hop_.source.host ||
+          attempt.destination_host != hop_.destination.host)
         continue;
+      attempt.is_bye_accepted |= message_.status / 100 == 2;
+      if (attempt.bye_time != 0 || !message_.is_request()) continue;
       attempt.bye_time = event_.time;
       change_.changes_record = true;
     }

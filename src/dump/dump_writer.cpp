@@ -68,6 +68,8 @@ std::string make_section_comment(const pb::Manifest& manifest, const DumpOptions
   }
   for (const pb::ManifestGap& gap : manifest.gaps()) comment += describe_gap(gap, options) + '\n';
   if (manifest.gaps().empty()) comment += "No gaps.\n";
+  if (manifest.complete_until() != 0)
+    comment += fmt::format("Complete until: {}\n", format_time(manifest.complete_until()));
   if (options.signaling_only) comment += "Signaling only: media packets are omitted.\n";
   if (options.is_provisional)
     comment += "Provisional: the call is not yet sealed, and later packets are missing.\n";

@@ -10,6 +10,7 @@
 #include "index/row_losses.h"
 #include "index/search_terms.h"
 #include "manifest/deletions.h"
+#include "manifest/early_seal.h"
 #include "manifest/kept_call.h"
 #include "manifest/manifest.h"
 #include "manifest/named_parents.h"
@@ -426,6 +427,17 @@ void complete_evaluation(const RowSet& legs, Call& call, const CoverageSnapshot&
   add_required_writes(legs, call, cache, result);
 }
 
+// Only a lookup seals a call early. Everything else that depends on a seal waits for the final one.
+void add_early_seal(const EarlySeals& seals, const Call& call, const CoverageSnapshot& coverage,
+                    ManifestScope scope, EvaluatedCall& result) {
+  pb::Manifest& manifest = result.manifest;
+  if (manifest.state() == pb::Manifest::SEALED) return seals.describe_final_seal(call, manifest);
+  if (scope != ManifestScope::kPossibleGaps || manifest.state() != pb::Manifest::NOT_YET_SEALED) return;
+  if (std::optional<pb::Record> seal = seals.add_early_revision(
+          call, result.end, coverage.timelines.get_table(get_timeline(call)), coverage.time, manifest))
+    result.required_writes.push_back(make_record_row(*std::move(seal)));
+}
+
 // If no remaining record has the INVITE, the root leg can start long after its first packets.
 Timestamp find_retention_start(const Call& call) {
   Timestamp start = call.get_root().start;
@@ -546,6 +558,7 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
   std::vector<const pb::Record*> records = parse_records(legs, arena);
   const HiddenRecordEraser eraser(records, coverage.erasure_horizon);
   std::vector<EvaluatedCall> erasures = eraser.erase_records(records);
+  const EarlySeals early_seals(records);
   const Timestamp removal_horizon = find_latest_horizon(records, retention_horizon) - kMinRemovalDelay;
   for (Call& call : assemble_calls(std::move(records), removal_horizon)) {
     EvaluatedCall result{.status = check_call_rows(legs, call),
@@ -589,6 +602,7 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
           awaits_signaling(call, result, evaluation.calls, coverage))
         continue;
       set_keep_state(call, result.manifest);
+      if (!evaluation.needs_coverage) add_early_seal(early_seals, call, coverage, scope, result);
       // A seal on the timeout needs the state of the replicas of all the call's shards.
       evaluation.needs_coverage |= !result.is_final() && is_past_seal_timeout(call, result.end, coverage) &&
                                    (result.shards & ~coverage.requested_shards);

@@ -139,11 +139,13 @@ class QuorumPublisher : public Publisher {
     const bool is_urgent = record.has_leg_state() || record.has_link() || record.has_shed();
     state_->close_time = std::min(
         state_->close_time, state_->context.loop.get_monotonic_time() + (is_urgent ? 0 : kMaxRecordDelay));
+    const bool is_awaited = record.has_completion();
     const bool is_call_record = describes_call(record);
     const uint64_t call_id_hash = record.leg().call_id_hash();
     const uint64_t sequence = state_->queue.add_record(std::move(record));
     if (is_call_record) pending_calls_.push_back({sequence, call_id_hash});
     if (pending_calls_.size() > kMaxPendingCallCount) pending_calls_.pop_front();
+    if (is_awaited) state_->close_batches();
     return sequence;
   }
 

@@ -4,6 +4,7 @@
 
 #include "fragment/fragment.h"
 #include "manifest/deletions.h"
+#include "manifest/early_seal.h"
 #include "manifest/leg_splitting.h"
 #include "manifest/timeouts.h"
 #include "records/conversions.h"
@@ -409,7 +410,7 @@ RecordsByLeg group_by_leg(std::span<const pb::Record* const> records) {
 }
 
 std::vector<Call> assemble_calls(std::vector<const pb::Record*> records, Timestamp removal_horizon) {
-  std::erase_if(records, [](const pb::Record* record) { return is_stream_record(*record); });
+  std::erase_if(records, [](const pb::Record* record) { return is_stream_record(*record) || is_early_seal_input(record); });
   const Deletions deletions(records);
   std::erase_if(records, [&](const pb::Record* record) { return deletions.hides_record(*record); });
   sort_and_deduplicate(records);

@@ -10,6 +10,7 @@
 #include "base/time_units.h"
 #include "findings/media_path_json.h"
 #include "findings/stream_quality.h"
+#include "records/timeouts.h"
 #include "records/conversions.h"
 
 namespace callcap {
@@ -199,7 +200,12 @@ Json make_manifest_json(const pb::Manifest& manifest) {
   json["end"] = make_time_json(manifest.end());
   json["end_reason"] = manifest.end_reason();
   json["is_end_confirmed"] = manifest.is_end_confirmed();
-  json["sealed_at"] = make_time_json(manifest.sealed_at());
+  json["sealed_at"] =
+      make_time_json(manifest.early_sealed_at() != 0 ? manifest.early_sealed_at() : manifest.sealed_at());
+  json["final_sealed_at"] = make_time_json(manifest.sealed_at());
+  json["complete_until"] = make_time_json(manifest.complete_until() != 0
+                                              ? manifest.complete_until()
+                                              : std::min(manifest.end() + kTailDuration, manifest.sealed_at()));
   json["may_include_other_call"] = manifest.may_include_other_call();
   json["is_kept"] = manifest.is_kept();
   if (manifest.keep_state().is_held()) json["is_held"] = true;

@@ -57,6 +57,7 @@ constexpr std::pair<std::string_view, RoleMask> kRequiredRoles[] = {
     {kGetPlan.name, kSnifferRole | kIndexRole},
     {kReadFragments.name, kStoreRole},
     {kFindPendingCall.name, kApiRole},
+    {kCompleteCall.name, kApiRole},
     {kAppendDeletionLog.name, kIndexRole | kApiRole},
     {kCheckSegments.name, kApiRole},
     {kFollowRules.name, kSnifferRole | kStoreRole | kApiRole},

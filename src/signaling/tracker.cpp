@@ -519,6 +519,16 @@ bool Tracker::has_unpublished_leg(uint64_t call_id_hash) const {
                              [](const Leg* leg) { return leg->unpublished_change_time != 0; });
 }
 
+bool Tracker::has_clean_end(const LegId& leg) const {
+  const Leg* state = implementation_->get_state().legs.find_leg(leg);
+  if (!state || !state->has_sip) return true;
+  const auto is_closed = [](const Attempt& attempt) {
+    return attempt.answer_tag_hash != 0 ? attempt.is_bye_accepted : !attempt.is_pending();
+  };
+  return !state->is_active() && state->subscription_end == 0 &&
+         std::ranges::all_of(state->get_attempts(), is_closed);
+}
+
 TrackerStatistics Tracker::get_statistics() const {
   const TrackerState& state = implementation_->get_state();
   TrackerStatistics statistics = state.statistics;

@@ -142,6 +142,8 @@ class Tracker {
   TrackerStatistics get_statistics() const;
   // True if a leg with this LegId::call_id_hash has a change whose record is not in the output yet.
   bool has_unpublished_leg(uint64_t call_id_hash) const;
+  // False if `leg` is in progress or has a subscription, or if an answered hop lacks the 2xx of its BYE.
+  bool has_clean_end(const LegId& leg) const;
   // The nodes that hold an open binding from this node, sorted.
   std::vector<std::string> get_binding_destinations() const;
 

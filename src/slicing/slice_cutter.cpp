@@ -6,6 +6,7 @@
 #include <set>
 
 #include "protocol/media_keys.h"
+#include "records/timeouts.h"
 #include "slicing/log_scatter.h"
 #include "slicing/track_keys.h"
 
@@ -117,6 +118,40 @@ void visit_signaling(const std::deque<AssignedPacket>& packets, const auto& visi
     if (index == calls.size()) calls.push_back(own);
     visit(assigned, calls[index], 1 + index * kSignalingKeysPerCall);
   }
+}
+
+// Returns nothing if a packet of the call is after `deadline`, or in a leg that `legs` lacks.
+std::optional<std::deque<AssignedPacket>> select_signaling(const std::deque<AssignedPacket>& packets,
+                                                           std::span<const LegId> legs, Timestamp deadline) {
+  std::deque<AssignedPacket> selected;
+  for (const AssignedPacket& assigned : packets) {
+    const bool is_listed = std::ranges::count(legs, assigned.identity.leg) != 0;
+    if (!is_listed && std::ranges::count(legs, assigned.identity.root) == 0) continue;
+    if (!is_listed || assigned.packet.time > deadline) return std::nullopt;
+    selected.push_back(assigned);
+  }
+  return selected;
+}
+
+// Appends the fragments with the tracks of `log` whose streams are in `calls`, and with `signaling`.
+void copy_tracks(const FragmentOptions& options, const StreamOwners& owners, LogSlice log,
+                 const std::map<StreamId, CallReference>& calls, const std::deque<AssignedPacket>& signaling,
+                 std::vector<EmittedFragment>& output) {
+  const int64_t slice = log.slice;
+  FragmentSet fragments;
+  LogScatter scatter(std::move(log), options.interfaces);
+  const std::vector<uint32_t> keys = list_track_keys(owners, scatter.get_tracks());
+  for (uint32_t index = 0; index < keys.size(); ++index) {
+    if (const auto call = calls.find(scatter.get_tracks()[index].stream); call != calls.end())
+      scatter.set_builder(index, keys[index], fragments.get_builder(call->second), LogScatter::Role::kFragment);
+  }
+  scatter.add_tracks();
+  visit_signaling(signaling, [&](const AssignedPacket& assigned, const CallReference& call, uint32_t first_key) {
+    insert_signaling_packet(options, assigned, first_key, fragments.get_builder(call));
+  });
+  fragments.lay_out_fragments(options, slice);
+  scatter.scatter_log();
+  fragments.emit_fragments(options, slice, output);
 }
 
 }  // namespace
@@ -338,6 +373,36 @@ void SliceCutter::cut_slices(int64_t end_slice, bool is_final) {
     cut_.reset();
     slices_.erase(slices_.begin());
   }
+}
+
+std::optional<std::vector<EmittedFragment>> SliceCutter::copy_fragments(std::span<const LegId> legs,
+                                                                        std::span<const StreamId> streams,
+                                                                        const LogEncoder& log,
+                                                                        Timestamp now) const {
+  const BufferedSlice no_input;
+  std::vector<EmittedFragment> fragments;
+  for (int64_t slice = get_slice(get_complete_until(now)); slice <= get_slice(now); ++slice) {
+    const auto entry = slices_.find(slice);
+    if (entry == slices_.end() && slice != get_slice(now)) continue;
+    const BufferedSlice& input = entry == slices_.end() ? no_input : entry->second;
+    std::map<StreamId, CallReference> calls;
+    for (const StreamId id : streams) {
+      const OwnershipSummary summary = summarize_ownership(*owners_.find_stream(id), get_slice_range(slice));
+      if (summary.range_count == 0) continue;
+      if (!summary.sole_owner) return std::nullopt;
+      if (std::ranges::count(legs, summary.sole_owner->get_call().leg) != 0)
+        calls.emplace(id, summary.sole_owner->get_call());
+    }
+    const auto signaling = select_signaling(input.signaling, legs, now - kCleanEndSilence);
+    const auto is_own = [&](const auto& builder) { return calls.contains(builder.first.first); };
+    if (!signaling || std::ranges::any_of(input.ip_fragments, is_own)) return std::nullopt;
+    if (calls.empty() && signaling->empty()) continue;
+    if (cut_ && entry == slices_.begin()) return std::nullopt;
+    LogSlice packets = calls.empty() ? LogSlice() : slice == get_slice(now) ? log.copy_slice(slice) : input.log;
+    packets.slice = slice;
+    copy_tracks(options_, owners_, std::move(packets), calls, *signaling, fragments);
+  }
+  return fragments;
 }
 
 Timestamp SliceCutter::get_complete_until(Timestamp now) const {

@@ -22,6 +22,10 @@ constexpr double kUrgentRingFill = 0.25;
 constexpr Duration kNextPollTimeout = 500 * kMillisecond;
 constexpr Duration kNextPollCheckInterval = 25 * kMillisecond;
 
+// Early seals get this share of the capture thread, averaged over this time.
+constexpr int kMaxCompletionPercent = 10;
+constexpr Duration kCompletionBurstDuration = 2 * kSecond;
+
 // A file ends with the first slice at which it is this many times larger than its checkpoint, or this old.
 // That bounds both the cost of checkpoints and the replay before a restarted sniffer reads its rings.
 constexpr uint64_t kFileToCheckpointRatio = 4;
@@ -180,12 +184,29 @@ std::optional<std::string> CaptureLoop::commit_batches(Timestamp now) {
   return position;
 }
 
+Task<> CaptureLoop::wait_for_poll(Timestamp time) {
+  const Timestamp deadline = context_.loop.get_monotonic_time() + kNextPollTimeout;
+  while (load_.capture_time < time && context_.loop.get_monotonic_time() < deadline)
+    co_await sleep_for(context_.loop, kNextPollCheckInterval);
+}
+
+Task<bool> CaptureLoop::complete_call(pb::CompletionRequest request) {
+  EventLoop& loop = context_.loop;
+  co_await wait_for_poll(context_.clock.get_time());
+  if (load_.has_backlog || publisher_.get_deferred_range_count() > 0) co_return false;
+  co_return co_await run_in_worker(loop, WorkerPool::kCapture, [&] {
+    const Timestamp start = loop.get_monotonic_time();
+    if (completion_budget_time_ > start + kCompletionBurstDuration) return false;
+    const bool is_complete = capture_.complete_call(request);
+    completion_budget_time_ = std::max(completion_budget_time_, start) +
+                              (loop.get_monotonic_time() - start) * 100 / kMaxCompletionPercent;
+    return is_complete;
+  });
+}
+
 Task<bool> CaptureLoop::find_pending_call(uint64_t call_id_hash) {
   EventLoop& loop = context_.loop;
-  const Timestamp request_time = context_.clock.get_time();
-  const Timestamp deadline = loop.get_monotonic_time() + kNextPollTimeout;
-  while (load_.capture_time < request_time && loop.get_monotonic_time() < deadline)
-    co_await sleep_for(loop, kNextPollCheckInterval);
+  co_await wait_for_poll(context_.clock.get_time());
   if (co_await run_in_worker(loop, WorkerPool::kCapture,
                              [&] { return capture_.has_unpublished_leg(call_id_hash); }))
     co_return true;

@@ -26,6 +26,8 @@ class CaptureLoop {
   // As Publisher::has_pending_call, for the records that have not reached the publisher. Waits for the next
   // poll, because the INVITE may still be in a ring.
   Task<bool> find_pending_call(uint64_t call_id_hash);
+  // As LoggedEngine::complete_call. It refuses requests that would take too much of the capture thread.
+  Task<bool> complete_call(pb::CompletionRequest request);
   void report_status(pb::NodeStatus& status) const;
 
  private:
@@ -48,6 +50,8 @@ class CaptureLoop {
     bool follows_spill = false;  // No poll at or after its end has been spilled.
   };
 
+  // Waits briefly until the rings are read up to `time`.
+  Task<> wait_for_poll(Timestamp time);
   CaptureInput prepare_input();
   std::optional<std::string> commit_batches(Timestamp now);
   void spill_polls(std::vector<BufferedPoll> polls);
@@ -96,6 +100,8 @@ class CaptureLoop {
   EngineStatistics statistics_;
   RecentEvents table_overflows_;
   Timestamp checkpoint_time_ = context_.loop.get_monotonic_time();  // When the latest one was saved.
+  // Monotonic. The work of complete_call is within its share by then. Used by the capture job only.
+  Timestamp completion_budget_time_ = 0;
   Duration checkpoint_duration_ = 0;
   uint64_t checkpoint_size_ = 0;
   uint64_t encoded_checkpoint_size_ = 0;

@@ -71,6 +71,7 @@ class LiveCapture {
   bool has_unpublished_leg(uint64_t call_id_hash) {
     return engine_.get_engine().has_unpublished_leg(call_id_hash);
   }
+  bool complete_call(const pb::CompletionRequest& request) { return engine_.complete_call(request); }
   // Requires CapturedBatch::needs_checkpoint.
   LogBatch save_checkpoint() const { return engine_.save_checkpoint(); }
   // Releases `committed_position` and moves packets out of filling rings. Returns

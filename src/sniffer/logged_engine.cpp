@@ -2,6 +2,7 @@
 
 #include "base/range_algebra.h"
 #include "records/conversions.h"
+#include "records/timeouts.h"
 #include "records/unanswered_queries.h"
 
 namespace callcap {
@@ -25,6 +26,11 @@ void add_loss(pb::Loss loss, pb::LogCheckpoint& state) {
     }
   }
   *state.add_pending_losses() = std::move(loss);
+}
+
+bool is_capture_loss(const pb::Loss& loss) {
+  return loss.address_owner().empty() && loss.reason() != kAnsweredQueryReason &&
+         loss.reason() != kUnansweredQueryReason;
 }
 
 }  // namespace
@@ -63,6 +69,39 @@ ImmediateOutput LoggedEngine::take_immediate_output() {
   return {std::move(output.peer_updates), std::move(output.filter_updates)};
 }
 
+bool LoggedEngine::complete_call(const pb::CompletionRequest& request) {
+  std::vector<LegId> legs;
+  for (const pb::CompletionRequest::Leg& leg : request.legs()) legs.push_back(from_proto(leg.id()));
+  std::erase_if(completion_times_,
+                [this](const auto& entry) { return entry.second < covered_until_ - kTailDuration; });
+  if (const auto known = completion_times_.find(legs);
+      known != completion_times_.end() && known->second >= request.until())
+    return true;
+  if (metadata_.end_time() < request.until() || std::ranges::any_of(state_.pending_losses(), is_capture_loss))
+    return false;
+  std::optional<CallTail> tail = engine_->copy_call_tail(legs);
+  if (!tail) return false;
+  completion_times_[legs] = tail->end;
+  for (EmittedFragment& fragment : tail->fragments) {
+    fragment.origin.is_urgent = true;
+    output_.fragments.push_back(std::move(fragment));
+  }
+  // No packet of the call waits for a verdict, so its receipts need no delay.
+  for (const auto& [time, receipt] : pending_receipts_) {
+    if (std::ranges::count(legs, from_proto(receipt.leg())) != 0) tail->records.push_back(receipt);
+  }
+  for (const pb::CompletionRequest::Leg& leg : request.legs()) {
+    pb::CompletionRecord& completion =
+        *output_.receipts.emplace_back(make_record(from_proto(leg.id()), state_.node(), leg.start()))
+             .mutable_completion();
+    *completion.mutable_coverage() = make_coverage({covered_until_, tail->end});
+    for (const pb::Record& record : tail->records) {
+      if (from_proto(record.leg()) == from_proto(leg.id())) *completion.add_records() = record;
+    }
+  }
+  return true;
+}
+
 BatchOutput LoggedEngine::finish_batch(pb::BatchMetadata metadata) {
   metadata_ = std::move(metadata);
   output_.coverage = take_coverage();
@@ -98,9 +137,7 @@ BatchOutput LoggedEngine::finish_input(Timestamp checkpoint_time) {
   return finish_batch(metadata_);
 }
 
-std::optional<pb::Coverage> LoggedEngine::take_coverage() {
-  const TimeRange range{covered_until_, std::min(complete_until_, metadata_.end_time())};
-  if (range.is_empty()) return std::nullopt;
+pb::Coverage LoggedEngine::make_coverage(TimeRange range) const {
   pb::Coverage coverage;
   coverage.set_node(state_.node());
   *coverage.mutable_range() = to_proto(range);
@@ -108,6 +145,13 @@ std::optional<pb::Coverage> LoggedEngine::take_coverage() {
   coverage.set_clock_error(metadata_.clock_error());
   coverage.set_timeline(metadata_.timeline());
   coverage.set_state_start(state_.state_start());
+  return coverage;
+}
+
+std::optional<pb::Coverage> LoggedEngine::take_coverage() {
+  const TimeRange range{covered_until_, std::min(complete_until_, metadata_.end_time())};
+  if (range.is_empty()) return std::nullopt;
+  pb::Coverage coverage = make_coverage(range);
   for (const pb::Loss& pending : state_.pending_losses()) {
     const TimeRange overlap = intersect_ranges(range, from_proto(pending.range()));
     if (overlap.is_empty()) continue;

@@ -43,6 +43,8 @@ class SnifferRole final : public Role {
     register_rpc(context_.network, kFindPendingCall, [this](const pb::PendingCallRequest& request) {
       return find_pending_call(request.call_id_hash());
     });
+    register_rpc(context_.network, kCompleteCall,
+                 [this](pb::CompletionRequest request) { return complete_call(std::move(request)); });
     context_.loop.spawn_task(run_sniffer());
   }
 
@@ -62,6 +64,12 @@ class SnifferRole final : public Role {
     // In the order in which a record passes them.
     response.set_is_pending((capture_ && co_await capture_->find_pending_call(call_id_hash)) ||
                             publisher_->has_pending_call(call_id_hash));
+    co_return response;
+  }
+
+  Task<StatusOr<pb::CompletionResponse>> complete_call(pb::CompletionRequest request) {
+    pb::CompletionResponse response;
+    if (capture_) response.set_is_accepted(co_await capture_->complete_call(std::move(request)));
     co_return response;
   }
 
