@@ -43,7 +43,8 @@ class Client:
             address = urllib.parse.urlsplit(random.choice(self.cluster.description["urls"])).netloc
             state.connection = http.client.HTTPSConnection(address, context=self.tls_context, timeout=60)
             state.expiry_time = time.monotonic() + 2
-        state.connection.request("GET", path, headers={"Authorization": f"Bearer {self.cluster.token}"})
+        headers = {"Authorization": f"Bearer {self.cluster.token}", "Prefer": "final-seal"}
+        state.connection.request("GET", path, headers=headers)
         response = state.connection.getresponse()
         return response.status, response.read()
 

@@ -42,7 +42,7 @@ class ApiClient {
       httplib::Client& connection = connections_.emplace_back(url);
       connection.set_ca_cert_path(access.ca_file);
       connection.set_bearer_token_auth(access.token);
-      connection.set_default_headers({{"Accept-Encoding", "zstd"}});
+      connection.set_default_headers({{"Accept-Encoding", "zstd"}, {"Prefer", "final-seal"}});
       connection.set_keep_alive(true);
       connection.set_tcp_nodelay(true);
       connection.set_connection_timeout(std::chrono::seconds(2));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -28,7 +29,8 @@ struct ReportedCall {
   std::vector<std::string> call_ids;
   Microseconds start = 0;
   Microseconds end = 0;  // Set only with `possible_gaps`.
-  Microseconds sealed_at = 0;
+  Microseconds sealed_at = 0;  // Of the final seal, unless the revision is early.
+  std::optional<Microseconds> complete_until;  // Set only for an early revision.
   std::string end_reason;
   bool is_end_confirmed = true;  // Releases up to 0.4.0 lack the field, and revoke no seal.
   uint64_t packet_count = 0;

@@ -79,6 +79,7 @@ class Cluster:
             "CALLCAP_URL": ",".join(self.description["urls"]),
             "CALLCAP_TOKEN": self.token,
             "CALLCAP_CA_FILE": self.description["ca_file"],
+            "CALLCAP_FINAL_SEAL": "1",
         }
         self._tls_context = ssl.create_default_context(cafile=self.description["ca_file"])
 
@@ -87,9 +88,11 @@ class Cluster:
     ) -> subprocess.CompletedProcess[str]:
         return run_command(CALLCAP, *arguments, exit_codes=exit_codes, environment=self.client_environment)
 
-    def get_resource(self, node_name: str, path: str, token: str | None = None) -> Response:
-        """Sends a GET request to one node, with the administrator's token by default."""
-        headers = {"Authorization": f"Bearer {token or self.token}"}
+    def get_resource(
+        self, node_name: str, path: str, token: str | None = None, preference: str = "final-seal"
+    ) -> Response:
+        """Sends a GET request to one node. By default it has the admin token and accepts no early seal."""
+        headers = {"Authorization": f"Bearer {token or self.token}", "Prefer": preference}
         request = urllib.request.Request(self.nodes[node_name].url + path, headers=headers)
         opener = urllib.request.build_opener(
             urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self._tls_context)
