@@ -75,7 +75,8 @@ class CallChecker {
     check_order();
     if (!answer.possible_gaps.empty()) find_named_machines(packets);
     check_possible_gaps(answer);
-    check_losses(answer.gaps, answer.possible_gaps);
+    if (answer.complete_until) check_early_seal(answer, packets);
+    check_losses(answer.gaps, answer.possible_gaps, answer.complete_until.value_or(kNever));
     for (const ReportedGap& gap : answer.gaps) check_gap(gap);
     check_legs(answer.call_ids);
     if (!answer.is_end_confirmed && has_bye() && !has_call_outage())
@@ -488,13 +489,30 @@ class CallChecker {
     }
   }
 
-  void check_losses(const std::vector<ReportedGap>& gaps, const std::vector<ReportedGap>& possible_gaps) {
+  // complete_until excuses later packets, so it must follow the BYE and every packet of the dump by 2 s.
+  void check_early_seal(const ReportedCall& answer, const std::vector<DumpedPacket>& packets) {
+    constexpr Microseconds kSilence = 2 * kSecond;
+    Microseconds last_time = start_time_ + plan_.end;
+    for (const DumpedPacket& packet : packets) last_time = std::max(last_time, packet.unix_time);
+    if (has_bye() && *answer.complete_until >= last_time + kSilence - tolerance_ &&
+        *answer.complete_until <= answer.sealed_at + tolerance_)
+      return;
+    add_violation(Violation::kInvalidAnswer,
+                  fmt::format("an early seal at {:.6f} s has complete_until {:.6f} s, expected a BYE and {:.6f} s",
+                              to_seconds(answer.sealed_at - start_time_),
+                              to_seconds(*answer.complete_until - start_time_),
+                              to_seconds(last_time + kSilence - start_time_)));
+  }
+
+  void check_losses(const std::vector<ReportedGap>& gaps, const std::vector<ReportedGap>& possible_gaps,
+                    Microseconds complete_until) {
     std::vector<ReportedGap> explained_gaps;
     std::vector<ReportedGap> unexplained_gaps;
     for (const ReportedGap& gap : gaps)
       (is_caused_by_outage(gap) ? explained_gaps : unexplained_gaps).push_back(gap);
     for (size_t index = 0; index < expected_.size(); ++index) {
       const ExpectedObservation& observation = expected_[index];
+      if (start_time_ + observation.time + tolerance_ + options_.max_lateness >= complete_until) continue;
       const auto is_in_gap = [&](const ReportedGap& gap) {
         return is_missing(index) ? may_be_inside(observation, gap.window)
                                  : is_inside(observation, gap.window);
