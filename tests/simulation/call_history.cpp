@@ -20,6 +20,9 @@ constexpr Duration kMaxClockError = 50 * kMillisecond;
 constexpr Duration kMaxFetchTime = 5 * kSecond;
 // While all nodes of a call publish.
 constexpr Duration kMaxNormalSealDelay = 51 * kSecond;
+// From the end of a call to its early seal, for a waiting lookup and for another.
+constexpr Duration kMaxUrgentSealDelay = 5 * kSecond;
+constexpr Duration kMaxEarlySealDelay = 10 * kSecond;
 // For a call that none of its nodes could publish before its deadline.
 constexpr Duration kMaxSealDelayAfterReturn = 5 * kSecond;
 // A call is in the index within this time after its start.
@@ -293,8 +296,62 @@ Task<Status> CallHistory::check_answer(Request request) {
                                   is_affected(faults_.get_fault_windows());
   if (is_shed_ && manifest->state() != pb::Manifest::NOT_CAPTURED && !may_have_late_link)
     co_return make_violation("no_longer_not_captured", get_state_name(manifest->state()));
-  if (manifest->state() != pb::Manifest::SEALED) co_return check_unsealed_answer(request, *manifest);
-  co_return co_await check_sealed_answer(request, *manifest);
+  if (manifest->state() == pb::Manifest::SEALED) co_return co_await check_sealed_answer(request, *manifest);
+  CO_RETURN_IF_ERROR(check_unsealed_answer(request, *manifest));
+  if (!system_.get_plan().requests_early_seals || !is_pending_) co_return absl::OkStatus();
+  co_return co_await check_early_seal(request, *manifest);
+}
+
+// Continues the lookup that gave the unsealed `manifest` as the API does. Every other call has a waiting client.
+Task<Status> CallHistory::check_early_seal(Request request, pb::Manifest manifest) {
+  const bool is_urgent = index_ % 2 == 0;
+  const StatusOr<pb::Manifest> answer = co_await request.client.request_early_seal(manifest, is_urgent);
+  if (!answer.ok()) co_return check_failure(request, "lookup_failure", answer.status());
+  if (answer->state() != pb::Manifest::NOT_YET_SEALED) co_return absl::OkStatus();
+  const bool has_fault = is_affected(faults_.get_fault_windows());
+  if (!answer->has_early_revision()) {
+    if (!early_manifest_ || may_have_expired()) co_return absl::OkStatus();
+    report_.count_path("revoked early seal");
+    co_return has_fault ? absl::OkStatus() : make_violation("revoked_early_seal", "the call had no fault");
+  }
+  const pb::Manifest& early = answer->early_revision();
+  const Timestamp answer_time = system_.get_time();
+  const StatusOr<std::string> dump = co_await request.client.fetch_dump(early);
+  if (!dump.ok())
+    co_return may_have_expired() ? absl::OkStatus() : check_failure(request, "fetch_failure", dump.status());
+  CO_RETURN_IF_ERROR(compare_with_early_dump(early, *dump));
+  if (!early_manifest_) {
+    report_.count_path("early seal");
+    const Duration limit = is_urgent ? kMaxUrgentSealDelay : kMaxEarlySealDelay;
+    if (answer_time <= range_.end + limit) report_.count_path("early seal in time");
+  }
+  early_manifest_ = early;
+  early_dump_hash_ = hash_text(*dump);
+  traffic::CheckReport report = traffic::check_call(
+      model_, index_, format_manifest_json(remove_recovery_lag(early, faults_.get_fault_windows())), *dump,
+      make_check_options(faults_.get_fault_windows()));
+  if (has_fault) report.violations.erase(Violation::kNeedlessGap);
+  if (const Status status = get_first_violation(report); !status.ok())
+    co_return absl::InternalError("early_" + get_message(status));
+  co_return update_packet_hashes(*dump);
+}
+
+Status CallHistory::compare_with_early_dump(const pb::Manifest& manifest, const std::string& dump) {
+  const bool is_same_revision = early_manifest_ && early_manifest_->revision() == manifest.revision() &&
+                                early_manifest_->complete_until() == manifest.complete_until();
+  if (is_same_revision && hash_text(dump) != early_dump_hash_)
+    return make_violation("changed_dump", "in the early revision " + manifest.revision());
+  if (!early_manifest_ || is_same_revision) return absl::OkStatus();
+  report_.count_path("revision after an early seal");
+  const bool has_cause = manifest.packet_count() > early_manifest_->packet_count() || !manifest.gaps().empty() ||
+                         is_affected(faults_.get_fault_windows());
+  return has_cause ? absl::OkStatus() : make_violation("needless_revision", "the early one had every packet");
+}
+
+Status CallHistory::update_packet_hashes(const std::string& dump) {
+  const std::vector<uint64_t> previous_hashes = std::exchange(packet_hashes_, hash_packets(dump));
+  if (std::ranges::includes(packet_hashes_, previous_hashes)) return absl::OkStatus();
+  return make_violation("shrunk_dump", "a packet of the previous revision is missing");
 }
 
 // The time limits hold on the client node outside storage failures.
@@ -454,9 +511,9 @@ Status CallHistory::check_dump(const Request& request, const pb::Manifest& manif
   }
   RETURN_IF_ERROR(get_first_violation(report));
   if (!is_new_revision) return absl::OkStatus();
-  const std::vector<uint64_t> previous_hashes = std::exchange(packet_hashes_, hash_packets(dump));
-  if (std::ranges::includes(packet_hashes_, previous_hashes)) return absl::OkStatus();
-  return make_violation("shrunk_dump", "a packet of the previous revision is missing");
+  if (!may_have_expired() && !is_partly_deleted(manifest))
+    RETURN_IF_ERROR(compare_with_early_dump(manifest, dump));
+  return update_packet_hashes(dump);
 }
 
 // A leg that was not linked has a dump of its own, whose gaps must cover the rest of the call.

@@ -35,6 +35,7 @@ class CallHistory {
   Timestamp get_seal_deadline() const;
   bool have_all_nodes_failed(Timestamp time) const;
   bool is_sealed() const { return sealed_manifest_ && !is_revoked_; }
+  bool has_early_seal() const { return early_manifest_.has_value(); }
   Timestamp get_reported_end() const { return sealed_manifest_ ? sealed_manifest_->end() : 0; }
   // True if one of the call's own nodes has had a fault between its start and its deadline for sealing.
   bool is_touched() const { return is_affected(faults_.get_node_faults()); }
@@ -56,6 +57,9 @@ class CallHistory {
 
   Task<Status> check_answer(Request request);
   Task<Status> check_sealed_answer(Request request, pb::Manifest manifest);
+  Task<Status> check_early_seal(Request request, pb::Manifest manifest);
+  Status compare_with_early_dump(const pb::Manifest& manifest, const std::string& dump);
+  Status update_packet_hashes(const std::string& dump);
   Task<Status> check_other_legs(Request request, const pb::Manifest* manifest);
   Task<Status> delete_remaining_part(Request request, pb::Manifest manifest);
   bool has_uncertain_owner(const pb::Manifest& manifest) const;
@@ -91,6 +95,8 @@ class CallHistory {
       is_other_call_by_revision_;  // For the manifests that identify_owners has fetched.
 
   std::optional<pb::Manifest> sealed_manifest_;  // The last one, also after its revocation.
+  std::optional<pb::Manifest> early_manifest_;  // The last one that was fetched.
+  uint64_t early_dump_hash_ = 0;
   bool is_revoked_ = false;
   bool was_confirmed_ = false;
   std::map<std::string, uint64_t> dump_hashes_;  // By revision.

@@ -49,7 +49,12 @@ Duration HistoryChecker::draw_poll_interval(const CallHistory& call) {
   const Duration idle_time = system_.get_plan().faults.empty() ? 0 : now - last_event;
   const Duration interval =
       system_.generate_uniform(kSecond, std::max(idle_time, (call.is_sealed() ? 30 : 15) * kSecond));
-  return std::min(interval, *next_edge - now + system_.generate_uniform(0, 20 * kSecond));
+  const Duration normal_interval =
+      std::min(interval, *next_edge - now + system_.generate_uniform(0, 20 * kSecond));
+  const Duration until_end = call.get_range().end - now;
+  if (!system_.get_plan().requests_early_seals || call.has_early_seal() || until_end < -12 * kSecond)
+    return normal_interval;
+  return std::min(normal_interval, std::max(until_end, 250 * kMillisecond));
 }
 
 SimulatedClient HistoryChecker::choose_client() {

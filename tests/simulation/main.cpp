@@ -17,6 +17,7 @@ int main(int argument_count, char** arguments) try {
   callcap::SequentialFaults sequential_faults;
   bool is_overloaded = false;
   bool is_dedicated = false;
+  bool requests_early_seals = false;
   bool prints_plan = false;
   command.validate_positionals();
   command.add_option("FILE", path, "A plan or a traffic scenario. Without it, the seed draws a plan")
@@ -29,6 +30,7 @@ int main(int argument_count, char** arguments) try {
   command.add_flag("--sniffer-faults", sequential_faults.targets_sniffers,
                    "Inject the short faults only on sniffers, at shorter intervals");
   command.add_flag("--dedicated", is_dedicated, "Give each node one role, and add store nodes");
+  command.add_flag("--early-seals", requests_early_seals, "Request and check an early seal of each call");
   command.add_flag("--print-plan", prints_plan, "Print the plan instead of running it");
   CLI11_PARSE(command, argument_count, arguments);
 
@@ -43,6 +45,7 @@ int main(int argument_count, char** arguments) try {
     if (fault_count->empty()) sequential_faults.count = 3;
   }
   plan.seed = seed;
+  plan.requests_early_seals |= requests_early_seals;
   if (is_overloaded) callcap::draw_overload_limits(plan);
   if (is_dedicated) callcap::separate_roles(plan);
   if (prints_plan) {

@@ -108,6 +108,7 @@ Plan parse_plan(const json& object) {
   plan.retention = read_seconds(object, "retention_seconds", plan.retention);
   plan.limits = object.value("limits", plan.limits);
   plan.modified_call_share = object.value("modified_call_share", plan.modified_call_share);
+  plan.requests_early_seals = object.value("requests_early_seals", false);
   for (const json& fault : object.value("faults", json::array())) plan.faults.push_back(parse_fault(fault));
   return plan;
 }
@@ -124,6 +125,7 @@ std::string format_plan(const Plan& plan) {
               {"retention_seconds", to_seconds(plan.retention)},
               {"limits", plan.limits},
               {"modified_call_share", plan.modified_call_share},
+              {"requests_early_seals", plan.requests_early_seals},
               {"faults", faults}}
       .dump(1);
 }

@@ -74,6 +74,7 @@ struct Plan {
   std::map<std::string, SnifferLimits> limits;  // By node.
   // The share of the sealed calls that the client deletes, and the share that it keeps.
   double modified_call_share = 0;
+  bool requests_early_seals = false;  // Lookups do so, as those of the API, and check the early revisions.
   std::vector<Fault> faults;
 
   std::string get_failure_domain(const std::string& node) const;

@@ -3,6 +3,7 @@
 #include "api/call_lookup.h"
 #include "api/call_reader.h"
 #include "api/call_retention.h"
+#include "api/early_seal_lookup.h"
 #include "dump/dump_writer.h"
 
 namespace callcap {
@@ -14,6 +15,11 @@ Task<StatusOr<LookupAnswer>> handle_lookup(NodeContext& context, NodeRoles& role
   CO_ASSIGN_OR_RETURN(CallLookupResult lookup, co_await look_up_call(roles.get_index_client(), identifier));
   if (!lookup.manifests.empty()) co_return LookupAnswer{std::move(lookup.manifests)};
   co_return LookupAnswer{.not_found_json = report_not_found(context, identifier, lookup).body};
+}
+
+template <bool kIsUrgent>
+Task<StatusOr<pb::Manifest>> handle_early_seal(NodeContext& context, NodeRoles& roles, pb::Manifest manifest) {
+  co_return co_await request_early_seal(context, roles.get_index_client(), std::move(manifest), kIsUrgent);
 }
 
 Task<StatusOr<std::string>> handle_fetch(NodeContext& context, NodeRoles& roles, pb::Manifest manifest) {
@@ -65,6 +71,10 @@ Task<Result> SimulatedClient::run_request(Task<Result> (*handle_request)(NodeCon
 
 Task<StatusOr<LookupAnswer>> SimulatedClient::look_up_call(std::string identifier) {
   return run_request(handle_lookup, std::move(identifier));
+}
+
+Task<StatusOr<pb::Manifest>> SimulatedClient::request_early_seal(pb::Manifest manifest, bool is_urgent) {
+  return run_request(is_urgent ? handle_early_seal<true> : handle_early_seal<false>, std::move(manifest));
 }
 
 Task<StatusOr<std::string>> SimulatedClient::fetch_dump(pb::Manifest manifest) {

@@ -19,6 +19,7 @@ class SimulatedClient {
   const std::string& get_node() const { return node_; }
 
   Task<StatusOr<LookupAnswer>> look_up_call(std::string identifier);
+  Task<StatusOr<pb::Manifest>> request_early_seal(pb::Manifest manifest, bool is_urgent);
   Task<StatusOr<std::string>> fetch_dump(pb::Manifest manifest);
   Task<Status> keep_call(pb::Manifest manifest);
   Task<StatusOr<DeletionRemainder>> delete_call(pb::Manifest manifest);
