@@ -18,6 +18,9 @@ BULK_LOOKUP_THREAD_COUNT = 8
 REQUEST_INTERVAL_SECONDS = 0.25
 # Like `callcap fetch`, a client also asks the next node if the previous one is slow.
 HEDGE_DELAY_SECONDS = 0.5
+# One call in this many has a client that waits for its early seal, and repeats that request later.
+EARLY_CALL_INTERVAL = 5
+EARLY_REQUEST_DELAYS_SECONDS = (2, 12)
 # A request to a paused node occupies a thread until its timeout.
 MAX_PENDING_REQUEST_COUNT = 400
 
@@ -46,6 +49,8 @@ class Exchange:
     revision: str = ""
     dump_digest: str = ""
     is_revocable: bool = False
+    accepts_early_seal: bool = False  # Of the request.
+    is_early: bool = False
 
 
 @dataclass(frozen=True)
@@ -77,6 +82,7 @@ class History:
         """Each client requests its share of `calls` repeatedly, from the start of each call."""
         for index in range(CLIENT_COUNT):
             self._clients.append(self._executor.submit(self._run_client, calls[index::CLIENT_COUNT]))
+        self._clients.append(self._executor.submit(self._run_early_client, calls[::EARLY_CALL_INTERVAL]))
 
     def stop_clients(self) -> None:
         self._is_stopping.set()
@@ -94,7 +100,9 @@ class History:
 
     def fetch_call(self, call: Call) -> None:
         lookup = self._run_operation(call, "")
-        fetch = self._run_operation(call, "/pcapng")
+        self._save_manifest(lookup, self._run_operation(call, "/pcapng"))
+
+    def _save_manifest(self, lookup: Exchange, fetch: Exchange) -> None:
         if fetch.dump_digest and lookup.revision == fetch.revision:
             self.get_dump_file(fetch).with_suffix(".json").write_text(json.dumps(lookup.answer))
 
@@ -102,6 +110,23 @@ class History:
         while not self._is_stopping.wait(REQUEST_INTERVAL_SECONDS):
             if started_calls := [call for call in calls if call.start < time.time()]:
                 self.fetch_call(random.choice(started_calls))
+
+    def _run_early_client(self, calls: list[Call]) -> None:
+        requests = [(call.end + delay, call) for call in calls for delay in EARLY_REQUEST_DELAYS_SECONDS]
+        fetches = []
+        for request_time, call in sorted(requests, key=lambda request: request[0]):
+            if self._is_stopping.wait(max(0.0, request_time - time.time())):
+                break
+            fetches.append(self._executor.submit(self._fetch_early_revision, call))
+        for fetch in fetches:
+            fetch.result()
+
+    def _fetch_early_revision(self, call: Call) -> None:
+        """These requests wait by design, so they are no operations with a time limit."""
+        lookup = self._send_request(call, random.choice(self._node_names), "", "early-seal")
+        if lookup.state == "sealed":
+            fetch = self._send_request(call, random.choice(self._node_names), "/pcapng", "early-seal")
+            self._save_manifest(lookup, fetch)
 
     def _run_operation(self, call: Call, path_suffix: str, first_node_name: str = "") -> Exchange:
         start = time.time()
@@ -119,16 +144,20 @@ class History:
                 self.operations.append(Operation(start, exchange))
                 return exchange
 
-    def _send_request(self, call: Call, node_name: str, path_suffix: str) -> Exchange:
-        exchange = Exchange(call, node_name, time.time())
+    def _send_request(
+        self, call: Call, node_name: str, path_suffix: str, preference: str = "final-seal"
+    ) -> Exchange:
+        exchange = Exchange(call, node_name, time.time(), accepts_early_seal=preference != "final-seal")
+        path = get_call_path(call.call_id) + path_suffix
         try:
-            response = self._cluster.get_resource(node_name, get_call_path(call.call_id) + path_suffix)
+            response = self._cluster.get_resource(node_name, path, preference=preference)
         except (OSError, http.client.HTTPException) as error:
             exchange.answer = {"message": repr(error)}
         else:
             if path_suffix and response.status == 200:
                 exchange.state, exchange.revision = "sealed", response.headers["Callcap-Revision"]
                 exchange.is_revocable = response.headers.get("Callcap-End-Confirmed") == "false"
+                exchange.is_early = "Callcap-Complete-Until" in response.headers
                 exchange.dump_digest = hashlib.sha256(response.body).hexdigest()
                 with contextlib.suppress(FileExistsError), self.get_dump_file(exchange).open("xb") as file:
                     file.write(response.body)
@@ -138,6 +167,8 @@ class History:
                 exchange.revision = exchange.answer.get("revision", "")
                 exchange.is_revocable = (exchange.state == "sealed"
                                          and exchange.answer.get("is_end_confirmed") is False)
+                exchange.is_early = (exchange.state == "sealed"
+                                     and exchange.answer.get("final_sealed_at", "") is None)
                 for unchecked_key in ("streams", "media_path", "events", "legs"):
                     exchange.answer.pop(unchecked_key, None)
         exchange.end = time.time()

@@ -103,6 +103,10 @@ class HistoryChecker:
             max_lag = MAX_INDEX_LAG_SECONDS if is_explained else CLOCK_TOLERANCE_SECONDS
             is_overdue = request_time > call.start + max_lag
             return "wrong_not_found" if is_overdue and not (is_affected and is_explained) else None
+        if exchange.is_early and not exchange.accepts_early_seal:
+            return "invalid_answer"
+        if exchange.is_early and request_time > call.end + MAX_SEAL_SECONDS:
+            return "late_seal"
         if exchange.state == "sealed" and exchange.end < call.end:
             # A download has no manifest.
             answer = exchange.answer
@@ -120,10 +124,15 @@ class HistoryChecker:
         return outage["node"] in call.nodes and start <= call.start <= end
 
     def _compare_answers(self, first: Exchange, second: Exchange) -> str | None:
+        is_final = first.state == "sealed" and not (first.is_early or first.is_revocable)
+        if is_final and first.end < second.start and second.is_early:
+            return "state_regression"
         are_dumps = first.dump_digest and second.dump_digest
         if are_dumps and first.revision == second.revision:
             return "changed_dump" if first.dump_digest != second.dump_digest else None
         if first.end >= second.start or first.state == "not_found":
+            return None
+        if first.is_early and second.state == "not_yet_sealed" and not second.accepts_early_seal:
             return None
         if (first.state, second.state) == ("sealed", "not_yet_sealed") and first.is_revocable:
             return None if self._is_affected(first.call) else "state_regression"

@@ -98,6 +98,7 @@ class FaultRun:
         self.figures |= {
             "generator": generator,
             "answer_counts": dict(Counter(exchange.state for exchange in self.history.exchanges)),
+            "early_answer_count": sum(exchange.is_early for exchange in self.history.exchanges),
             "revision_count": revision_report["call_count"],
             "operation_seconds": {"p99": durations[len(durations) * 99 // 100], "max": durations[-1]},
         }
