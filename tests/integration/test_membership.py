@@ -92,6 +92,7 @@ class Machines:
     def run_client(self, *arguments, machine="index1", **options):
         return self.host.run_command(CALLCAP, *arguments, **options, environment={
             "CALLCAP_URL": f"https://{ADDRESSES[machine]}:7443",
+            "CALLCAP_FINAL_SEAL": "1",
             "CALLCAP_CA_FILE": f"{self.credentials}/ca.pem",
             "CALLCAP_TOKEN": (self.credentials / "admin.token").read_text().strip()})
 

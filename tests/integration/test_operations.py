@@ -90,6 +90,7 @@ class Deployment:
         return self.host.run_command(CALLCAP, *arguments, **options, environment={
             "CALLCAP_URL": ",".join(f"https://{ADDRESSES[f'index{number}']}:7443" for number in (1, 2, 3)),
             "CALLCAP_CA_FILE": f"{self.credentials}/ca.pem",
+            "CALLCAP_FINAL_SEAL": "1",
             "CALLCAP_TOKEN": token or self.get_admin_token()})
 
     def wait_until_ready(self, name):

@@ -59,6 +59,7 @@ def prepare_node_command(host):
 
 def get_client_environment(host):
     return {"CALLCAP_URL": "https://127.0.0.1:7443",
+            "CALLCAP_FINAL_SEAL": "1",
             "CALLCAP_CA_FILE": f"{host.directory}/credentials/ca.pem",
             "CALLCAP_TOKEN": (host.directory / "credentials/admin.token").read_text()}
 
