@@ -32,6 +32,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--index-nodes", type=int, default=DEFAULT_INDEX_NODE_COUNT)
     add_layout_option(parser)
     parser.add_argument("--sample", type=int, default=0, help="number of calls to check; default: all")
+    parser.add_argument("--early-sample", type=int, default=0, help="number of calls whose early seal is timed")
     parser.add_argument("--clients", type=int, default=min(8, CORE_COUNT), help="concurrent fetch clients")
     parser.add_argument("--seed", type=int, default=secrets.randbelow(10**9), help="default: a new one")
     parser.add_argument("--no-tcpdump", action="store_true", help="skip the tcpdump baseline")
@@ -113,6 +114,13 @@ def print_callcap_details(result: JsonObject) -> None:
         lines[name] = f"{node['cores']:.3f} cores without the hook, {node['memory_bytes'] / 2**20:,.0f} MiB"
     for label, key, scale in (("Fetch ms", "fetch_seconds", 1000), ("Seal delay s", "seal_delay_seconds", 1)):
         lines[label] = ", ".join(f"{name} {scale * value:.1f}" for name, value in (check[key] or {}).items())
+    if early := result.get("early_seals"):
+        lines["Clean ends"] = (
+            f"{early['clean_share']:.1%} of {early['call_count']} calls, {early['revised_share']:.1%} of them "
+            f"revised; check {'passed' if early['check']['passed'] else 'FAILED'}"
+        )
+        for label, key in (("Early seal s", "seal_seconds"), ("fetch --wait s", "fetch_wait_seconds")):
+            lines[label] = ", ".join(f"{name} {value:.1f}" for name, value in early[key].items())
     for label, text in lines.items():
         print(f"{label:16}{text}")
 
@@ -125,7 +133,8 @@ def main() -> None:
     print(f"{load}, {arguments.mix} mix, seed {arguments.seed}", flush=True)
     report_progress("Capturing the traffic with callcap")
     options = RunOptions(
-        arguments.node_option, arguments.index_nodes, arguments.clients, arguments.sample, arguments.combined
+        arguments.node_option, arguments.index_nodes, arguments.clients, arguments.sample, arguments.combined,
+        arguments.early_sample,
     )
     measurements = [measure_callcap(scenario, options)]
     if not arguments.no_tcpdump:
@@ -142,6 +151,8 @@ def main() -> None:
     print_callcap_details(results[0])
     if not results[0]["check"]["passed"]:
         raise HarnessError(f"the run does not count:\n{json.dumps(results[0]['check'], indent=1)}")
+    if (early := results[0].get("early_seals")) and not early["check"]["passed"]:
+        raise HarnessError(f"an early revision is wrong:\n{json.dumps(early['check'], indent=1)}")
 
 
 if __name__ == "__main__":

@@ -8,6 +8,7 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+from bench.system.early_seals import EarlySealProbe
 from bench.system.measurement import Measurement, measure_disk_bytes, measure_steady_state
 from tools.harness.cluster import Cluster, JsonObject, add_dedicated_nodes, add_service_nodes, start_cluster
 from tools.harness.processes import HarnessError, get_cpu_seconds
@@ -31,6 +32,7 @@ class RunOptions:
     client_count: int
     sample_size: int  # 0 checks every call.
     is_combined: bool = False
+    early_sample_size: int = 0  # For EarlySealProbe, whose lookups add to the CPU time.
 
 
 @contextlib.contextmanager
@@ -98,6 +100,7 @@ def measure_callcap(scenario: JsonObject, options: RunOptions) -> Measurement:
         play_traffic(cluster, scenario) as playback,
     ):
         pids = {node.name: node.get_pid() for node in (cluster.etcd, *cluster.nodes.values())}
+        probe = EarlySealProbe(playback, options.early_sample_size) if options.early_sample_size else None
         playback.sleep_until(0)
         initial_cpu_seconds = {name: get_cpu_seconds(pid) for name, pid in pids.items()}
         steady_state = measure_steady_state(playback, pids)
@@ -130,6 +133,8 @@ def measure_callcap(scenario: JsonObject, options: RunOptions) -> Measurement:
             "busiest_nodes": busiest_nodes,
             "check": playback.check_calls("--sample", options.sample_size, client_count=options.client_count),
         }
+        if probe:
+            details["early_seals"] = probe.summarize_samples()
     retained_bytes = sum(disk_bytes[name] for name in RETAINED_DIRECTORIES)
     kernel_seconds, process_seconds = sum(hook_seconds.values()), sum(cpu_seconds.values())
     return Measurement(
