@@ -122,7 +122,8 @@ HttpResponse add_revision_headers(HttpResponse response, const pb::Manifest& man
   response.headers["Callcap-Id"] = manifest.id();
   response.headers["Callcap-Revision"] = manifest.revision();
   response.headers["Callcap-End-Confirmed"] = manifest.is_end_confirmed() ? "true" : "false";
-  if (manifest.is_early()) response.headers["Callcap-Complete-Until"] = format_time(manifest.complete_until());
+  if (manifest.is_early())
+    response.headers["Callcap-Complete-Until"] = format_time(manifest.complete_until());
   return response;
 }
 

@@ -204,7 +204,8 @@ ApiResult handle_call_request(const ApiRequest& request, CallHandler handler) {
     return report_multiple_matches(backend, manifests);
   }
   pb::Manifest& manifest = manifests.front();
-  if (manifest.state() == pb::Manifest::NOT_YET_SEALED) manifest = select_revision(request, std::move(manifest));
+  if (manifest.state() == pb::Manifest::NOT_YET_SEALED)
+    manifest = select_revision(request, std::move(manifest));
   if (manifest.state() == pb::Manifest::NOT_YET_SEALED && !is_provisional) {
     RETURN_IF_ERROR(request.write_audit_entry("show", manifest.id()));
     return report_not_yet_sealed(request.http, std::move(manifest), backend.node.clock.get_time());

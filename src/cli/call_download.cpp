@@ -78,7 +78,8 @@ StatusOr<int> finish_download(const ApiClient& client, const DownloadOptions& op
   }
   if (is_provisional) fmt::print(stderr, "The file is provisional: the call is not yet sealed.\n");
   if (const std::string time = response.headers["callcap-complete-until"]; !time.empty())
-    fmt::print(stderr, "The file is complete until {}. Later packets give a new revision.\n", make_printable(time));
+    fmt::print(stderr, "The file is complete until {}. Later packets give a new revision.\n",
+               make_printable(time));
   if (has_related) {
     fmt::print(stderr, "The file is not the dump of one call. Related calls in it: {}. Omitted: {}.\n",
                make_printable(response.headers["callcap-related-count"]),
@@ -116,7 +117,9 @@ StatusOr<int> download_file(const ApiClient& client, const DownloadOptions& opti
                             const std::string& format, const QueryParameters& parameters) {
   ASSIGN_OR_RETURN(const std::unique_ptr<OutputFile> file, OutputFile::open_output(options.output));
   const std::string target = make_call_target(options.call_id, format, parameters);
-  ASSIGN_OR_RETURN(ApiResponse response, download_when_sealed(options.waits ? client.add_preference("early-seal") : client, target, options.waits, *file));
+  ASSIGN_OR_RETURN(ApiResponse response,
+                   download_when_sealed(options.waits ? client.add_preference("early-seal") : client, target,
+                                        options.waits, *file));
   return finish_download(client, options, format, response, *file);
 }
 

@@ -72,7 +72,8 @@ std::vector<std::string> ConnectionOptions::list_urls() const {
 StatusOr<ApiClient> ConnectionOptions::create_client() const {
   std::vector<std::string> url_list = list_urls();
   std::ranges::shuffle(url_list, std::random_device());  // Spreads the load of many clients.
-  return ApiClient::create_client({url_list, token.empty() ? load_session_token(url_list) : token, ca_file, needs_final_seal ? "final-seal" : ""});
+  return ApiClient::create_client({url_list, token.empty() ? load_session_token(url_list) : token, ca_file,
+                                   needs_final_seal ? "final-seal" : ""});
 }
 
 void TimeOptions::add_options(CLI::App& command) {

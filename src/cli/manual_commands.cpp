@@ -47,7 +47,8 @@ void print_manual(const CLI::App& root) {
   fmt::print(
       ".SH EXIT STATUS\n0 success, 1 error or unavailable, 2 invalid arguments, 3 not yet sealed, 4 not "
       "found, 5 not captured, 6 multiple matches.\n"
-      ".SH ENVIRONMENT\nClient commands read CALLCAP_URL, CALLCAP_TOKEN, CALLCAP_CA_FILE and CALLCAP_FINAL_SEAL. A node reads "
+      ".SH ENVIRONMENT\nClient commands read CALLCAP_URL, CALLCAP_TOKEN, CALLCAP_CA_FILE and "
+      "CALLCAP_FINAL_SEAL. A node reads "
       "SPDLOG_LEVEL.\n"
       ".SH FILES\n/etc/callcap/callcap.toml configures the service. /usr/share/doc/callcap has the "
       "manual.\n");

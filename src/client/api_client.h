@@ -16,7 +16,7 @@ class ApiConnection;
 struct ClientOptions {
   std::vector<std::string> urls;  // In order of preference.
   std::string token;
-  std::string ca_file;  // Empty for the system's certificate authorities.
+  std::string ca_file;      // Empty for the system's certificate authorities.
   std::string preferences;  // The header Prefer of each request, unless empty.
 };
 

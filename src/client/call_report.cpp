@@ -48,7 +48,8 @@ std::string render_summary(const Json& manifest) {
           ? "  The end is not confirmed: if the call continues, it is sealed again with its later packets\n"
           : "",
       manifest.at("state") == "sealed" && manifest.value("final_sealed_at", Json("")).is_null()
-          ? fmt::format("  Complete until {}: later packets give a new revision\n", get_text(manifest, "complete_until"))
+          ? fmt::format("  Complete until {}: later packets give a new revision\n",
+                        get_text(manifest, "complete_until"))
           : "",
       manifest.value("may_include_other_call", false)
           ? "  It may include another call with the same Call-ID and From tag\n"

@@ -97,8 +97,9 @@ class AttemptGroup {
     ApiResponse response;
     BodyPrefix prefix;
     const auto consume_body = [&](std::string_view bytes) { return receive_bytes(response, prefix, bytes); };
-    Status status = connection->send_request(
-        {request_.method, request_.target, options_.token, request_.read_timeout, consume_body, options_.preferences}, response);
+    Status status = connection->send_request({request_.method, request_.target, options_.token,
+                                              request_.read_timeout, consume_body, options_.preferences},
+                                             response);
     finish_attempt(connection, std::move(response), prefix, std::move(status));
   }
 

@@ -4,8 +4,9 @@
 
 namespace callcap {
 
-// Returns the streams of the call with `legs` that are still in the table. Returns nothing if one has a packet
-// in the last kCleanEndSilence, or if a packet from `start` on may be the call's and has no final owner.
+// Returns the streams of the call with `legs` that are still in the table. Returns nothing if one has a
+// packet in the last kCleanEndSilence, or if a packet from `start` on may be the call's and has no final
+// owner.
 std::optional<std::vector<StreamId>> list_silent_streams(const EngineState& state,
                                                          std::span<const LegId> legs, Timestamp start);
 

@@ -130,8 +130,9 @@ class Engine {
   EngineStatistics get_statistics() const;
   // As Tracker::has_unpublished_leg.
   bool has_unpublished_leg(uint64_t call_id_hash) const;
-  // Returns a copy of what is buffered of the call with `legs`, or nothing unless it has ended cleanly on this
-  // node. Call it directly after take_output. It changes no state and no later output, so it is not logged.
+  // Returns a copy of what is buffered of the call with `legs`, or nothing unless it has ended cleanly on
+  // this node. Call it directly after take_output. It changes no state and no later output, so it is not
+  // logged.
   std::optional<CallTail> copy_call_tail(std::span<const LegId> legs) const;
 
   // Returns the compact encoding of all inputs since the previous call, as pieces to concatenate. A new

@@ -27,7 +27,9 @@ class FilterManager {
   void add_unmatched_loss(const TimeRange& range) { unmatched_losses_.add_range(range); }
   bool has_media_loss(const TimeRange& range) const { return unmatched_losses_.overlaps(range); }
   // False if report_exposures will emit no gap in `range`.
-  bool may_report_gap(const TimeRange& range) const { return has_media_loss(range) || !shed_overlaps_.empty(); }
+  bool may_report_gap(const TimeRange& range) const {
+    return has_media_loss(range) || !shed_overlaps_.empty();
+  }
   // See CaptureLoss::Scope::kFilterDelay.
   void add_filter_delay(const TimeRange& range);
   // Emits the gaps that missing or stale filters caused, for the time ranges that end before `time`.

@@ -174,7 +174,8 @@ Task<> ManifestReader::write_results(std::vector<EvaluatedCall>& calls, const Co
   for (const EvaluatedCall& call : calls) std::ranges::copy(call.required_writes, std::back_inserter(rows));
   const ShardFailures failures = co_await quorum_.write_rows(std::move(rows), coverage.shards);
   for (EvaluatedCall& call : calls) {
-    if (call.is_final() || call.manifest.has_early_revision() || call.has_unreplicated_row || !call.required_writes.empty())
+    if (call.is_final() || call.manifest.has_early_revision() || call.has_unreplicated_row ||
+        !call.required_writes.empty())
       call.status = failures.check_shards(call.shards);
   }
   std::erase_if(calls, [this](const EvaluatedCall& call) {

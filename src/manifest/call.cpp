@@ -410,7 +410,9 @@ RecordsByLeg group_by_leg(std::span<const pb::Record* const> records) {
 }
 
 std::vector<Call> assemble_calls(std::vector<const pb::Record*> records, Timestamp removal_horizon) {
-  std::erase_if(records, [](const pb::Record* record) { return is_stream_record(*record) || is_early_seal_input(record); });
+  std::erase_if(records, [](const pb::Record* record) {
+    return is_stream_record(*record) || is_early_seal_input(record);
+  });
   const Deletions deletions(records);
   std::erase_if(records, [&](const pb::Record* record) { return deletions.hides_record(*record); });
   sort_and_deduplicate(records);

@@ -90,8 +90,8 @@ const pb::CompletionRecord* EarlySeals::find_completion(const CallLeg& leg, cons
 }
 
 // The revision omits everything from complete_until on, which only some of the nodes may have published.
-pb::Manifest EarlySeals::build_revision(Call call, CoverageTable coverage,
-                                        const pb::EarlySealRecord& seal, const pb::Manifest& unsealed) const {
+pb::Manifest EarlySeals::build_revision(Call call, CoverageTable coverage, const pb::EarlySealRecord& seal,
+                                        const pb::Manifest& unsealed) const {
   const Timestamp until = seal.complete_until();
   for (CallLeg& leg : call.legs) {
     std::erase_if(leg.records, [&](const pb::Record* record) {

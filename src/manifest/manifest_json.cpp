@@ -10,8 +10,8 @@
 #include "base/time_units.h"
 #include "findings/media_path_json.h"
 #include "findings/stream_quality.h"
-#include "records/timeouts.h"
 #include "records/conversions.h"
+#include "records/timeouts.h"
 
 namespace callcap {
 namespace {
@@ -203,9 +203,9 @@ Json make_manifest_json(const pb::Manifest& manifest) {
   json["sealed_at"] =
       make_time_json(manifest.early_sealed_at() != 0 ? manifest.early_sealed_at() : manifest.sealed_at());
   json["final_sealed_at"] = make_time_json(manifest.sealed_at());
-  json["complete_until"] = make_time_json(manifest.complete_until() != 0
-                                              ? manifest.complete_until()
-                                              : std::min(manifest.end() + kTailDuration, manifest.sealed_at()));
+  json["complete_until"] = make_time_json(
+      manifest.complete_until() != 0 ? manifest.complete_until()
+                                     : std::min(manifest.end() + kTailDuration, manifest.sealed_at()));
   json["may_include_other_call"] = manifest.may_include_other_call();
   json["is_kept"] = manifest.is_kept();
   if (manifest.keep_state().is_held()) json["is_held"] = true;

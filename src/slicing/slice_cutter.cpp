@@ -143,12 +143,14 @@ void copy_tracks(const FragmentOptions& options, const StreamOwners& owners, Log
   const std::vector<uint32_t> keys = list_track_keys(owners, scatter.get_tracks());
   for (uint32_t index = 0; index < keys.size(); ++index) {
     if (const auto call = calls.find(scatter.get_tracks()[index].stream); call != calls.end())
-      scatter.set_builder(index, keys[index], fragments.get_builder(call->second), LogScatter::Role::kFragment);
+      scatter.set_builder(index, keys[index], fragments.get_builder(call->second),
+                          LogScatter::Role::kFragment);
   }
   scatter.add_tracks();
-  visit_signaling(signaling, [&](const AssignedPacket& assigned, const CallReference& call, uint32_t first_key) {
-    insert_signaling_packet(options, assigned, first_key, fragments.get_builder(call));
-  });
+  visit_signaling(signaling,
+                  [&](const AssignedPacket& assigned, const CallReference& call, uint32_t first_key) {
+                    insert_signaling_packet(options, assigned, first_key, fragments.get_builder(call));
+                  });
   fragments.lay_out_fragments(options, slice);
   scatter.scatter_log();
   fragments.emit_fragments(options, slice, output);
@@ -398,7 +400,9 @@ std::optional<std::vector<EmittedFragment>> SliceCutter::copy_fragments(std::spa
     if (!signaling || std::ranges::any_of(input.ip_fragments, is_own)) return std::nullopt;
     if (calls.empty() && signaling->empty()) continue;
     if (cut_ && entry == slices_.begin()) return std::nullopt;
-    LogSlice packets = calls.empty() ? LogSlice() : slice == get_slice(now) ? log.copy_slice(slice) : input.log;
+    LogSlice packets = calls.empty()             ? LogSlice()
+                       : slice == get_slice(now) ? log.copy_slice(slice)
+                                                 : input.log;
     packets.slice = slice;
     copy_tracks(options_, owners_, std::move(packets), calls, *signaling, fragments);
   }

@@ -30,9 +30,9 @@ class SliceCutter {
   void cut_all_slices(Timestamp now);
   SlicingOutput take_output() { return std::exchange(output_, {}); }
 
-  // Returns the fragments that the buffered slices, and the open slice in `log`, have for `legs` so far. Their
-  // tracks are prefixes of those of the later cut. `streams` are those of `legs`. Returns nothing if one of
-  // them needs more than a copy, or if `legs` have signaling in the last kCleanEndSilence.
+  // Returns the fragments that the buffered slices, and the open slice in `log`, have for `legs` so far.
+  // Their tracks are prefixes of those of the later cut. `streams` are those of `legs`. Returns nothing if
+  // one of them needs more than a copy, or if `legs` have signaling in the last kCleanEndSilence.
   std::optional<std::vector<EmittedFragment>> copy_fragments(std::span<const LegId> legs,
                                                              std::span<const StreamId> streams,
                                                              const LogEncoder& log, Timestamp now) const;

@@ -89,8 +89,8 @@ CaptureResult LiveCapture::poll_source(const CaptureInput& input) {
   batch_position_ = poll.position;
   result.batch = finish_batch(std::move(poll.position));
   const BatchOutput& batch_output = result.batch->output;
-  result.batch->is_deferrable =
-      !has_input && !is_idle && batch_output.fragments.empty() && batch_output.receipts.empty() && !batch_output.coverage;
+  result.batch->is_deferrable = !has_input && !is_idle && batch_output.fragments.empty() &&
+                                batch_output.receipts.empty() && !batch_output.coverage;
   result.batch->is_buffered = is_buffered;
   result.batch->needs_checkpoint = time_ == slice_end && input.is_checkpoint_due;
   return result;

@@ -44,8 +44,9 @@ class LoggedEngine {
 
   // Keeps the rest of the engine's output for finish_batch.
   ImmediateOutput take_immediate_output();
-  // Adds the tail of the call in `request` and its CompletionRecords to the output of the current batch, unless
-  // an earlier request has done so. Returns false if it cannot. Call it directly after take_immediate_output.
+  // Adds the tail of the call in `request` and its CompletionRecords to the output of the current batch,
+  // unless an earlier request has done so. Returns false if it cannot. Call it directly after
+  // take_immediate_output.
   bool complete_call(const pb::CompletionRequest& request);
   // Ends the batch that holds the inputs since the previous call. Call take_immediate_output first.
   BatchOutput finish_batch(pb::BatchMetadata metadata);
@@ -68,7 +69,7 @@ class LoggedEngine {
   pb::LogCheckpoint state_;  // Without peer updates.
   BatchOutput output_;
   std::deque<std::pair<Timestamp, pb::Record>> pending_receipts_;  // With the end time of their batch.
-  std::map<std::vector<LegId>, Timestamp> completion_times_;  // Of recent calls, by their legs.
+  std::map<std::vector<LegId>, Timestamp> completion_times_;       // Of recent calls, by their legs.
   Timestamp complete_until_ = 0;
   Timestamp covered_until_ = 0;
 };

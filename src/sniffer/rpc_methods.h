@@ -14,7 +14,8 @@ inline constexpr RpcMethod<pb::CopyActionRequest, pb::CopyActionResponse> kGetCo
     "sniffer.get_copy_action"};
 inline constexpr RpcMethod<pb::PendingCallRequest, pb::PendingCallResponse> kFindPendingCall{
     "sniffer.find_pending_call", RpcDelivery::kDeferred};
-inline constexpr RpcMethod<pb::CompletionRequest, pb::CompletionResponse> kCompleteCall{"sniffer.complete_call"};
+inline constexpr RpcMethod<pb::CompletionRequest, pb::CompletionResponse> kCompleteCall{
+    "sniffer.complete_call"};
 inline constexpr RpcMethod<pb::PeerDeliveryRequest, pb::Empty> kDeliverPeerUpdates{"sniffer.deliver_updates",
                                                                                    RpcDelivery::kDeferred};
 

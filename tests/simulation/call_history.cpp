@@ -302,7 +302,8 @@ Task<Status> CallHistory::check_answer(Request request) {
   co_return co_await check_early_seal(request, *manifest);
 }
 
-// Continues the lookup that gave the unsealed `manifest` as the API does. Every other call has a waiting client.
+// Continues the lookup that gave the unsealed `manifest` as the API does. Every other call has a waiting
+// client.
 Task<Status> CallHistory::check_early_seal(Request request, pb::Manifest manifest) {
   const bool is_urgent = index_ % 2 == 0;
   const StatusOr<pb::Manifest> answer = co_await request.client.request_early_seal(manifest, is_urgent);
@@ -343,8 +344,8 @@ Status CallHistory::compare_with_early_dump(const pb::Manifest& manifest, const 
     return make_violation("changed_dump", "in the early revision " + manifest.revision());
   if (!early_manifest_ || is_same_revision) return absl::OkStatus();
   report_.count_path("revision after an early seal");
-  const bool has_cause = manifest.packet_count() > early_manifest_->packet_count() || !manifest.gaps().empty() ||
-                         is_affected(faults_.get_fault_windows());
+  const bool has_cause = manifest.packet_count() > early_manifest_->packet_count() ||
+                         !manifest.gaps().empty() || is_affected(faults_.get_fault_windows());
   return has_cause ? absl::OkStatus() : make_violation("needless_revision", "the early one had every packet");
 }
 

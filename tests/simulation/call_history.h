@@ -95,7 +95,7 @@ class CallHistory {
       is_other_call_by_revision_;  // For the manifests that identify_owners has fetched.
 
   std::optional<pb::Manifest> sealed_manifest_;  // The last one, also after its revocation.
-  std::optional<pb::Manifest> early_manifest_;  // The last one that was fetched.
+  std::optional<pb::Manifest> early_manifest_;   // The last one that was fetched.
   uint64_t early_dump_hash_ = 0;
   bool is_revoked_ = false;
   bool was_confirmed_ = false;

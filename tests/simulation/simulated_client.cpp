@@ -18,7 +18,8 @@ Task<StatusOr<LookupAnswer>> handle_lookup(NodeContext& context, NodeRoles& role
 }
 
 template <bool kIsUrgent>
-Task<StatusOr<pb::Manifest>> handle_early_seal(NodeContext& context, NodeRoles& roles, pb::Manifest manifest) {
+Task<StatusOr<pb::Manifest>> handle_early_seal(NodeContext& context, NodeRoles& roles,
+                                               pb::Manifest manifest) {
   co_return co_await request_early_seal(context, roles.get_index_client(), std::move(manifest), kIsUrgent);
 }
 

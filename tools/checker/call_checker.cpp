@@ -497,11 +497,12 @@ class CallChecker {
     if (has_bye() && *answer.complete_until >= last_time + kSilence - tolerance_ &&
         *answer.complete_until <= answer.sealed_at + tolerance_)
       return;
-    add_violation(Violation::kInvalidAnswer,
-                  fmt::format("an early seal at {:.6f} s has complete_until {:.6f} s, expected a BYE and {:.6f} s",
-                              to_seconds(answer.sealed_at - start_time_),
-                              to_seconds(*answer.complete_until - start_time_),
-                              to_seconds(last_time + kSilence - start_time_)));
+    add_violation(
+        Violation::kInvalidAnswer,
+        fmt::format("an early seal at {:.6f} s has complete_until {:.6f} s, expected a BYE and {:.6f} s",
+                    to_seconds(answer.sealed_at - start_time_),
+                    to_seconds(*answer.complete_until - start_time_),
+                    to_seconds(last_time + kSilence - start_time_)));
   }
 
   void check_losses(const std::vector<ReportedGap>& gaps, const std::vector<ReportedGap>& possible_gaps,

@@ -38,8 +38,8 @@ void parse_manifest(const json& manifest, ReportedCall& call) {
   call.start = parse_time(manifest, "start");
   const bool is_early = manifest.contains("final_sealed_at") && manifest["final_sealed_at"].is_null();
   // Releases up to 0.4.0 have only final seals.
-  call.sealed_at =
-      parse_time(manifest, is_early || !manifest.contains("final_sealed_at") ? "sealed_at" : "final_sealed_at");
+  call.sealed_at = parse_time(
+      manifest, is_early || !manifest.contains("final_sealed_at") ? "sealed_at" : "final_sealed_at");
   if (is_early) call.complete_until = parse_time(manifest, "complete_until");
   call.end_reason = manifest.value("end_reason", "");
   call.is_end_confirmed = manifest.value("is_end_confirmed", true);

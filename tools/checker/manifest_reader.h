@@ -28,8 +28,8 @@ struct ReportedCall {
   std::string id;
   std::vector<std::string> call_ids;
   Microseconds start = 0;
-  Microseconds end = 0;  // Set only with `possible_gaps`.
-  Microseconds sealed_at = 0;  // Of the final seal, unless the revision is early.
+  Microseconds end = 0;                        // Set only with `possible_gaps`.
+  Microseconds sealed_at = 0;                  // Of the final seal, unless the revision is early.
   std::optional<Microseconds> complete_until;  // Set only for an early revision.
   std::string end_reason;
   bool is_end_confirmed = true;  // Releases up to 0.4.0 lack the field, and revoke no seal.

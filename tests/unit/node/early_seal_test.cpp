@@ -30,8 +30,9 @@ class EarlySealTest : public NodeFixture {
   pb::Manifest poll_early_revision(Timestamp deadline, bool is_urgent = true) {
     SimulatedNode& node = get_node(get_api_node());
     for (;; cluster->run_for(100 * kMillisecond)) {
-      const pb::Manifest manifest = node.run_task(request_early_seal(
-          node.get_context(), get_roles(get_api_node()).get_index_client(), find_calls("call").at(0), is_urgent));
+      const pb::Manifest manifest =
+          node.run_task(request_early_seal(node.get_context(), get_roles(get_api_node()).get_index_client(),
+                                           find_calls("call").at(0), is_urgent));
       if (manifest.has_early_revision() || cluster->get_time() > deadline) return manifest.early_revision();
     }
   }
