@@ -32,7 +32,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--index-nodes", type=int, default=DEFAULT_INDEX_NODE_COUNT)
     add_layout_option(parser)
     parser.add_argument("--sample", type=int, default=0, help="number of calls to check; default: all")
-    parser.add_argument("--early-sample", type=int, default=0, help="number of calls whose early seal is timed")
+    parser.add_argument("--early-sample", type=int, default=0, help="number of early seals to time")
     parser.add_argument("--clients", type=int, default=min(8, CORE_COUNT), help="concurrent fetch clients")
     parser.add_argument("--seed", type=int, default=secrets.randbelow(10**9), help="default: a new one")
     parser.add_argument("--no-tcpdump", action="store_true", help="skip the tcpdump baseline")
@@ -116,8 +116,8 @@ def print_callcap_details(result: JsonObject) -> None:
         lines[label] = ", ".join(f"{name} {scale * value:.1f}" for name, value in (check[key] or {}).items())
     if early := result.get("early_seals"):
         lines["Clean ends"] = (
-            f"{early['clean_share']:.1%} of {early['call_count']} calls, {early['revised_share']:.1%} of them "
-            f"revised; check {'passed' if early['check']['passed'] else 'FAILED'}"
+            f"{early['clean_share']:.1%} of {early['call_count']} calls, "
+            f"of which {early['revised_share']:.1%} got a later revision"
         )
         for label, key in (("Early seal s", "seal_seconds"), ("fetch --wait s", "fetch_wait_seconds")):
             lines[label] = ", ".join(f"{name} {value:.1f}" for name, value in early[key].items())

@@ -59,7 +59,8 @@ class Client:
         method, path = request.split()
         start = self._clock.get_time()
         try:
-            connection.request(method, path, headers={"Authorization": f"Bearer {token}", "Prefer": "final-seal"})
+            headers = {"Authorization": f"Bearer {token}", "Prefer": "final-seal"}
+            connection.request(method, path, headers=headers)
             response = connection.getresponse()
             status, headers, body, error = response.status, dict(response.getheaders()), response.read(), ""
         except (OSError, http.client.HTTPException) as exception:

@@ -29,7 +29,8 @@ def list_frames(*call_ids):
 
 def run_client(cluster, *arguments):
     """Unlike that of the harness, this client accepts an early seal."""
-    return run_command(CALLCAP, *arguments, environment=cluster.client_environment | {"CALLCAP_FINAL_SEAL": "0"})
+    environment = cluster.client_environment | {"CALLCAP_FINAL_SEAL": "0"}
+    return run_command(CALLCAP, *arguments, environment=environment)
 
 
 def get_manifest(cluster, call_id):
