@@ -10,10 +10,11 @@
 namespace callcap {
 namespace {
 
-// The time of the last packet that `record` describes, or else that of the record.
+// For a fragment or stream, the time of its last packet. Otherwise the time from which `record` applies.
 Timestamp get_last_time(const pb::Record& record) {
   if (record.has_fragment())
     return get_slice_start(record.fragment().slice()) + record.fragment().last_packet_offset();
+  if (record.has_leg_state()) return record.leg_state().start();
   if (record.has_gap()) return record.gap().range().start();
   return record.has_stream() ? record.stream().range().end() - 1 : record.time();
 }
@@ -31,6 +32,28 @@ bool has_clean_signaling(const Call& call, const CallEnd& end) {
          call.unreported_leg_shards == 0 && list_unmatched_refer_times(call).empty() &&
          std::ranges::all_of(call.get_records(pb::Record::kLegState), is_clean_state) &&
          std::ranges::all_of(call.get_records(pb::Record::kExpectation), has_one_owner);
+}
+
+// True if a node that saw the start of a leg has that leg in progress at `time` or later. Another node can
+// take a retransmission for that.
+bool has_continued(const Call& call, Timestamp time) {
+  return std::ranges::any_of(call.legs, [&](const CallLeg& leg) {
+    return std::ranges::any_of(leg.states, [&](const pb::Record* record) {
+      const pb::LegRecord& state = record->leg_state();
+      return !state.is_start_missed() && (state.end() == 0 || state.end() >= time);
+    });
+  });
+}
+
+void remove_records_from(Timestamp time, Call& call) {
+  const auto is_later = [&](const pb::Record* record) {
+    return !record->gap().is_resolved() && get_last_time(*record) >= time;
+  };
+  std::erase_if(call.legs, [&](const CallLeg& leg) { return leg.parent && leg.start >= time; });
+  for (CallLeg& leg : call.legs) {
+    std::erase_if(leg.records, is_later);
+    std::erase_if(leg.states, is_later);
+  }
 }
 
 pb::CompletionRequest make_request(const Call& call, const CallEnd& end) {
@@ -63,7 +86,7 @@ std::vector<const pb::Record*> EarlySeals::list_records(const CallLeg& leg) cons
   return records;
 }
 
-std::optional<pb::EarlySealRecord> EarlySeals::find_seal(const Call& call, Timestamp end_time) const {
+std::optional<pb::EarlySealRecord> EarlySeals::find_seal(const Call& call) const {
   const auto get_rank = [](const pb::EarlySealRecord& seal) {
     return std::tuple(seal.complete_until(), -seal.sealed_at(), std::string_view(seal.revision()));
   };
@@ -71,11 +94,10 @@ std::optional<pb::EarlySealRecord> EarlySeals::find_seal(const Call& call, Times
   for (const CallLeg& leg : call.legs) {
     for (const pb::Record* record : list_records(leg)) {
       const pb::EarlySealRecord& seal = record->early_seal();
-      // A seal is void if the call has continued.
-      if (seal.complete_until() > end_time && (!best || get_rank(seal) > get_rank(*best))) best = seal;
+      if (record->has_early_seal() && (!best || get_rank(seal) > get_rank(*best))) best = seal;
     }
   }
-  return best;
+  return best && !has_continued(call, best->complete_until()) ? best : std::nullopt;
 }
 
 const pb::CompletionRecord* EarlySeals::find_completion(const CallLeg& leg, const std::string& node,
@@ -93,11 +115,7 @@ const pb::CompletionRecord* EarlySeals::find_completion(const CallLeg& leg, cons
 pb::Manifest EarlySeals::build_revision(Call call, CoverageTable coverage, const pb::EarlySealRecord& seal,
                                         const pb::Manifest& unsealed) const {
   const Timestamp until = seal.complete_until();
-  for (CallLeg& leg : call.legs) {
-    std::erase_if(leg.records, [&](const pb::Record* record) {
-      return !record->has_leg_state() && !record->gap().is_resolved() && get_last_time(*record) >= until;
-    });
-  }
+  remove_records_from(until, call);
   for (const std::string& node : call.get_nodes()) {
     std::vector<pb::Coverage>& entries = coverage[node].entries;
     *entries.emplace_back().mutable_range() = to_proto(TimeRange{until, kMaxTimestamp});
@@ -124,7 +142,7 @@ pb::Manifest EarlySeals::build_revision(Call call, CoverageTable coverage, const
 }
 
 void EarlySeals::describe_final_seal(const Call& call, pb::Manifest& manifest) const {
-  const std::optional<pb::EarlySealRecord> seal = find_seal(call, manifest.end());
+  const std::optional<pb::EarlySealRecord> seal = find_seal(call);
   if (!seal) return;
   manifest.set_early_sealed_at(seal->sealed_at());
   if (seal->revision() == manifest.revision()) manifest.set_complete_until(seal->complete_until());
@@ -133,8 +151,7 @@ void EarlySeals::describe_final_seal(const Call& call, pb::Manifest& manifest) c
 std::optional<pb::Record> EarlySeals::add_early_revision(const Call& call, const CallEnd& end,
                                                          const CoverageTable& coverage, Timestamp now,
                                                          pb::Manifest& manifest) const {
-  if (end.is_open) return std::nullopt;
-  if (const std::optional<pb::EarlySealRecord> seal = find_seal(call, end.time)) {
+  if (const std::optional<pb::EarlySealRecord> seal = find_seal(call)) {
     *manifest.mutable_early_revision() = build_revision(call, coverage, *seal, manifest);
     return std::nullopt;
   }

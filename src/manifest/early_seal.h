@@ -25,8 +25,8 @@ class EarlySeals {
 
  private:
   std::vector<const pb::Record*> list_records(const CallLeg& leg) const;
-  // Returns the seal with the latest complete_until, and the earliest sealed_at.
-  std::optional<pb::EarlySealRecord> find_seal(const Call& call, Timestamp end_time) const;
+  // Returns the seal with the latest complete_until, and the earliest sealed_at, unless `call` has continued.
+  std::optional<pb::EarlySealRecord> find_seal(const Call& call) const;
   // Returns the first completion of `node` that reaches `time`, or null.
   const pb::CompletionRecord* find_completion(const CallLeg& leg, const std::string& node,
                                               Timestamp time) const;

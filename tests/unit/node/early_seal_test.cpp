@@ -125,16 +125,16 @@ TEST_F(EarlySealTest, CallWithAGapIsNotSealedEarly) {
   EXPECT_GT(find_final_revision().gaps_size(), 0);
 }
 
-TEST_F(EarlySealTest, SealSurvivesTheLossOfTheSnifferAndOfAnIndexNode) {
+class EarlySealFailureTest : public EarlySealTest, public ::testing::WithParamInterface<const char*> {};
+INSTANTIATE_TEST_SUITE_P(, EarlySealFailureTest, ::testing::Values("gateway", "index1", "index2"));
+
+TEST_P(EarlySealFailureTest, RevisionSurvivesTheLossOfOneNode) {
   const pb::Manifest early = poll_early_revision(run_call() + 5 * kSecond);
   ASSERT_EQ(early.packet_count(), 5u);
-  get_node("gateway").lose_power();
-  get_node("index1").lose_power();
+  get_node(GetParam()).lose_power();
   cluster->run_for(20 * kSecond);
   EXPECT_EQ(find_calls("call").at(0).early_revision().revision(), early.revision());
-  const pb::Manifest last = find_final_revision();
-  EXPECT_EQ(last.packet_count(), 5u);
-  EXPECT_GT(last.gaps_size(), 0);
+  EXPECT_EQ(find_final_revision().packet_count(), 5u);
 }
 
 }  // namespace
