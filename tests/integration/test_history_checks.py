@@ -65,3 +65,23 @@ def test_call_with_a_bye_and_no_fault_is_confirmed_and_not_revoked() -> None:
 
     kinds = [violation.kind for violation in checker.find_violations([], exchanges)]
     assert kinds == ["unconfirmed_end", "state_regression"]
+
+
+def make_early_answer(time: float, state: str = "sealed", is_accepted: bool = True) -> Exchange:
+    return Exchange(CALL, "index1", time, time + 1, state, {"message": "not yet sealed"},
+                    accepts_early_seal=is_accepted, is_early=state == "sealed")
+
+
+@pytest.mark.parametrize("exchanges, expected_kinds", [
+    ([make_early_answer(204), make_early_answer(210, "not_yet_sealed", is_accepted=False)], []),
+    ([make_early_answer(204), make_early_answer(210, "not_yet_sealed")], ["state_regression"]),
+    ([make_early_answer(204, is_accepted=False)], ["invalid_answer"]),
+    ([make_early_answer(261)], ["late_seal"]),
+    ([Exchange(CALL, "index1", 245, 246, "sealed"), make_early_answer(250)], ["state_regression"]),
+])
+def test_early_revision_is_given_on_request_and_until_the_final_seal(
+    exchanges: list[Exchange], expected_kinds: list[str]
+) -> None:
+    checker = HistoryChecker([Fault("partition", "relay1", 110, 190, False)], 0, lambda _: Path())
+
+    assert [violation.kind for violation in checker.find_violations([], exchanges)] == expected_kinds

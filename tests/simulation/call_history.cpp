@@ -312,8 +312,7 @@ Task<Status> CallHistory::check_early_seal(Request request, pb::Manifest manifes
   const bool has_fault = is_affected(faults_.get_fault_windows());
   if (!answer->has_early_revision()) {
     if (!early_manifest_ || may_have_expired()) co_return absl::OkStatus();
-    report_.count_path("revoked early seal");
-    co_return has_fault ? absl::OkStatus() : make_violation("revoked_early_seal", "the call had no fault");
+    co_return make_violation("revoked_early_seal", early_manifest_->revision());
   }
   const pb::Manifest& early = answer->early_revision();
   const Timestamp answer_time = system_.get_time();
@@ -328,9 +327,11 @@ Task<Status> CallHistory::check_early_seal(Request request, pb::Manifest manifes
   }
   early_manifest_ = early;
   early_dump_hash_ = hash_text(*dump);
+  traffic::CheckOptions options = make_check_options(faults_.get_fault_windows());
+  options.accepts_early_seal = true;
   traffic::CheckReport report = traffic::check_call(
       model_, index_, format_manifest_json(remove_recovery_lag(early, faults_.get_fault_windows())), *dump,
-      make_check_options(faults_.get_fault_windows()));
+      options);
   if (has_fault) report.violations.erase(Violation::kNeedlessGap);
   if (const Status status = get_first_violation(report); !status.ok())
     co_return absl::InternalError("early_" + get_message(status));

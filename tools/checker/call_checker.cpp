@@ -491,6 +491,8 @@ class CallChecker {
 
   // complete_until excuses later packets, so it must follow the BYE and every packet of the dump by 2 s.
   void check_early_seal(const ReportedCall& answer, const std::vector<DumpedPacket>& packets) {
+    if (!options_.accepts_early_seal)
+      return add_violation(Violation::kInvalidAnswer, "final_sealed_at is null, expected the final seal");
     constexpr Microseconds kSilence = 2 * kSecond;
     Microseconds last_time = start_time_ + plan_.end;
     for (const DumpedPacket& packet : packets) last_time = std::max(last_time, packet.unix_time);

@@ -15,6 +15,7 @@ struct CheckOptions {
   // The dumps come from write_capture_file, which has no node names or directions.
   bool is_single_file = false;
   bool checks_seal_delay = true;
+  bool accepts_early_seal = false;  // Otherwise an early revision is an invalid answer.
   // An `ambiguous` gap must hide a packet of this call or of another. A node's delay can break that.
   bool checks_ambiguous_gaps = false;
   // How much later than planned the generator may have sent a packet.

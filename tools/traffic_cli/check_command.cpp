@@ -46,6 +46,7 @@ CheckReport check_source(const TrafficModel& model, const Arguments& arguments) 
 void run_check(const TrafficModel& model, Arguments& arguments) {
   std::signal(SIGPIPE, SIG_IGN);
   arguments.options.on_violation = std::bind_front(save_failure, arguments.failure_directory);
+  arguments.options.accepts_early_seal = !arguments.history_directory.empty();
   for (const auto& [node, start, end] : arguments.outages)
     arguments.options.outages.push_back({node, from_seconds(start), from_seconds(end)});
   const CheckReport report = check_source(model, arguments);

@@ -125,6 +125,39 @@ TEST_F(CallCheckerTest, PassesExactDump) {
   EXPECT_THAT(report.seal_delays, testing::ElementsAre(45 * kSecond));
 }
 
+class EarlyRevisionCheckerTest : public CallCheckerTest {
+ protected:
+  EarlyRevisionCheckerTest() {
+    options_.accepts_early_seal = true;
+    manifest_["final_sealed_at"] = nullptr;
+    manifest_["complete_until"] = format_time(last_time_ + 2 * kSecond);
+    manifest_["sealed_at"] = format_time(last_time_ + 3 * kSecond);
+  }
+
+  const Microseconds last_time_ = packets_.back().time;
+};
+
+TEST_F(EarlyRevisionCheckerTest, PassesItOnlyWhereItIsAccepted) {
+  EXPECT_EQ(check_dump().exact_call_count, 1);
+  options_.accepts_early_seal = false;
+  expect_only_violation(kInvalidAnswer);
+}
+
+TEST_F(EarlyRevisionCheckerTest, FindsTheLossOfTheLastPacket) {
+  packets_.pop_back();
+  expect_only_violation(kSilentLoss);
+}
+
+TEST_F(EarlyRevisionCheckerTest, FindsCompleteUntilBeforeTheEndOfTheSilence) {
+  manifest_["complete_until"] = format_time(last_time_ + kSecond);
+  expect_only_violation(kInvalidAnswer);
+}
+
+TEST_F(EarlyRevisionCheckerTest, FindsCompleteUntilAfterTheSeal) {
+  manifest_["complete_until"] = format_time(last_time_ + 4 * kSecond);
+  expect_only_violation(kInvalidAnswer);
+}
+
 TEST_F(CallCheckerTest, FindsForeignPacket) {
   packets_.push_back(foreign_packets_[100]);
   expect_only_violation(kForeignPacket);
