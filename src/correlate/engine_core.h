@@ -46,7 +46,7 @@ class EngineCore {
   std::optional<CallTail> copy_call_tail(std::span<const LegId> legs);
 
   // The state excludes the options.
-  void save_state(Bytes& output) const;
+  DeferredBytes take_snapshot() const;
   Status restore_state(ByteView input);
 
   void serialize(auto& archive) {
