@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/time_units.h"
-#include "records/unanswered_queries.h"
 #include "sniffer/log_space.h"
 
 namespace callcap {
@@ -33,13 +32,6 @@ constexpr size_t kCheckpointBytesPerEntry = 1024;
 constexpr double kDiskBudgetHeadroom = 1.25;
 constexpr double kReportedTableUtilization = 0.8;
 constexpr Duration kReportedPublishLag = 30 * kSecond;
-
-// Only a node that has the call answers a query, so one that was delivered needs no answer.
-void remove_unanswered_queries(pb::Coverage& coverage) {
-  auto& losses = *coverage.mutable_losses();
-  const auto is_query = [](const pb::Loss& loss) { return loss.reason() == kUnansweredQueryReason; };
-  losses.erase(std::remove_if(losses.begin(), losses.end(), is_query), losses.end());
-}
 
 Timestamp get_unread_question_time(const RecoveredLog& log) {
   const Timestamp time = log.engine.get_metadata().questions_read_until();
@@ -175,6 +167,7 @@ std::optional<std::string> CaptureLoop::commit_batches(Timestamp now) {
     if (writes.has_durable_copy()) inbox_.commit_updates(std::exchange(unlogged_update_count_, 0));
     for (EmittedFragment& fragment : batch.output.fragments)
       fragment.origin.is_live = fragment.record.has_fragment();
+    // Only a node that has the call answers a query, so one that was delivered needs no answer.
     if (batch.output.coverage && !outbox_.has_unreachable_peer())
       remove_unanswered_queries(*batch.output.coverage);
     publisher_.submit_output(std::move(batch.output));

@@ -28,12 +28,13 @@ void add_loss(pb::Loss loss, pb::LogCheckpoint& state) {
   *state.add_pending_losses() = std::move(loss);
 }
 
-bool is_capture_loss(const pb::Loss& loss) {
-  return loss.address_owner().empty() && loss.reason() != kAnsweredQueryReason &&
-         loss.reason() != kUnansweredQueryReason;
-}
-
 }  // namespace
+
+void remove_unanswered_queries(pb::Coverage& coverage) {
+  auto& losses = *coverage.mutable_losses();
+  const auto is_query = [](const pb::Loss& loss) { return loss.reason() == kUnansweredQueryReason; };
+  losses.erase(std::remove_if(losses.begin(), losses.end(), is_query), losses.end());
+}
 
 LoggedEngine::LoggedEngine(const EngineOptions& options, const std::shared_ptr<const Topology>& topology,
                            pb::BatchMetadata metadata)
@@ -77,8 +78,7 @@ bool LoggedEngine::complete_call(const pb::CompletionRequest& request) {
   if (const auto known = completion_times_.find(legs);
       known != completion_times_.end() && known->second >= request.until())
     return true;
-  if (metadata_.end_time() < request.until() || std::ranges::any_of(state_.pending_losses(), is_capture_loss))
-    return false;
+  if (metadata_.end_time() < request.until()) return false;
   std::optional<CallTail> tail = engine_->copy_call_tail(legs);
   if (!tail) return false;
   completion_times_[legs] = tail->end;
@@ -90,11 +90,14 @@ bool LoggedEngine::complete_call(const pb::CompletionRequest& request) {
   for (const auto& [time, receipt] : pending_receipts_) {
     if (std::ranges::count(legs, from_proto(receipt.leg())) != 0) tail->records.push_back(receipt);
   }
+  pb::Coverage coverage = make_coverage({covered_until_, tail->end});
+  // A query is about a call that this node does not know.
+  remove_unanswered_queries(coverage);
   for (const pb::CompletionRequest::Leg& leg : request.legs()) {
     pb::CompletionRecord& completion =
         *output_.receipts.emplace_back(make_record(from_proto(leg.id()), state_.node(), leg.start()))
              .mutable_completion();
-    *completion.mutable_coverage() = make_coverage({covered_until_, tail->end});
+    *completion.mutable_coverage() = coverage;
     for (const pb::Record& record : tail->records) {
       if (from_proto(record.leg()) == from_proto(leg.id())) *completion.add_records() = record;
     }
@@ -146,13 +149,6 @@ pb::Coverage LoggedEngine::make_coverage(TimeRange range) const {
   coverage.set_clock_error(metadata_.clock_error());
   coverage.set_timeline(metadata_.timeline());
   coverage.set_state_start(state_.state_start());
-  return coverage;
-}
-
-std::optional<pb::Coverage> LoggedEngine::take_coverage() {
-  const TimeRange range{covered_until_, std::min(complete_until_, metadata_.end_time())};
-  if (range.is_empty()) return std::nullopt;
-  pb::Coverage coverage = make_coverage(range);
   for (const pb::Loss& pending : state_.pending_losses()) {
     const TimeRange overlap = intersect_ranges(range, from_proto(pending.range()));
     if (overlap.is_empty()) continue;
@@ -163,6 +159,13 @@ std::optional<pb::Coverage> LoggedEngine::take_coverage() {
     pb::Loss& loss = *coverage.add_losses() = pending;
     *loss.mutable_range() = to_proto(overlap);
   }
+  return coverage;
+}
+
+std::optional<pb::Coverage> LoggedEngine::take_coverage() {
+  const TimeRange range{covered_until_, std::min(complete_until_, metadata_.end_time())};
+  if (range.is_empty()) return std::nullopt;
+  pb::Coverage coverage = make_coverage(range);
   remove_losses_before(range.end, state_);
   covered_until_ = range.end;
   return coverage;

@@ -30,6 +30,9 @@ struct EngineSnapshot {
   DeferredBytes save_payload;
 };
 
+// Removes the losses with kUnansweredQueryReason.
+void remove_unanswered_queries(pb::Coverage& coverage);
+
 // An engine and its position in the capture log. Live capture and every kind of recovery derive their output
 // through this class, so they agree on it. One thread uses it at a time.
 class LoggedEngine {
@@ -66,7 +69,7 @@ class LoggedEngine {
 
  private:
   LoggedEngine() = default;
-  pb::Coverage make_coverage(TimeRange range) const;  // Without losses.
+  pb::Coverage make_coverage(TimeRange range) const;
   std::optional<pb::Coverage> take_coverage();
   void delay_receipts();
 

@@ -1,6 +1,7 @@
 """A call with a clean end is sealed at a lookup, long before its window has passed."""
 
 import json
+import time
 
 import pytest
 from assertions import read_fields
@@ -8,11 +9,11 @@ from synthetic_call import SyntheticCall
 from test_page import capture_frames, send_frames
 
 from tools.harness.cluster import get_call_path
-from tools.harness.processes import CALLCAP, run_command
+from tools.harness.processes import CALLCAP, run_command, wait_until
 
 pytestmark = pytest.mark.live
 
-CALL_IDS = ("fetched", "revised", "deleted", "shown")
+CALL_IDS = ("fetched", "revised", "deleted", "shown", "first")
 
 
 def list_frames(*call_ids):
@@ -39,7 +40,11 @@ def get_manifest(cluster, call_id):
 
 @pytest.fixture(scope="module")
 def cluster():
-    with capture_frames(list_frames("fetched", "revised")) as cluster:
+    with capture_frames(list_frames("first")) as cluster:
+        # A call that starts before its sniffer has the recording rules is not sealed early.
+        wait_until(lambda: get_manifest(cluster, "first").get("end"), "the first call has ended")
+        time.sleep(3)
+        send_frames(cluster, list_frames("fetched", "revised"))
         yield cluster
 
 
