@@ -18,7 +18,7 @@ from tools.harness.program import report_progress, run_program
 from tools.harness.traffic import get_topology, run_traffic_command
 
 INDEX_NODE_COUNT = 3
-CALLS_PER_GENERATOR_THREAD = 4000
+CALLS_PER_GENERATOR_THREAD = 2500
 SENT_SIZE_METRICS = ("rpc_data_bytes_total", "rpc_control_bytes_total")
 # Each has a heading, a metric and a factor.
 COLUMNS = (
@@ -117,6 +117,7 @@ def print_rows(cluster: LoopbackCluster, start_seconds: float, arguments: argpar
             f"{second:9}{count / seconds / 1e3:9.0f}",
             *(f"{value:8.2f}" for value in (sent_size / max(1, wire_size), *cores)),
             *(f"{metrics.get(name, 0) * factor:8.0f}" for _, name, factor in COLUMNS),
+            *sample.nodes[arguments.node]["problems"],
             flush=True,
         )
         previous, previous_cpu = sample, cpu
