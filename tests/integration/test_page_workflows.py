@@ -89,6 +89,7 @@ def test_provisional_page_fills_in_and_ends_as_the_sealed_page(cluster, browser,
     assert "CSeq: 1 INVITE" in browser.wait_for_element(".message", "SIP/2.0 200 OK").text
     cluster.run_client("fetch", "new", "--wait", "-o", "/dev/null")
     browser.wait_for_element("button", "Play audio")
+    browser.wait_for_element("button", "Delete call")
     assert "/#/calls/" in browser.current_url
     assert browser.switch_to.active_element.get_property("value") == PEER
     browser.select_elements(".ladder-row")[0].click()
