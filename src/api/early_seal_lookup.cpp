@@ -65,12 +65,9 @@ Task<pb::Manifest> request_early_seal(NodeContext& context, IndexClient& index, 
     const Duration delay = get_request_time(wait.request(), is_urgent) - context.clock.get_time();
     if (delay > 0 && (!is_urgent || loop.get_monotonic_time() + delay >= deadline)) break;
     if (delay > 0) co_await sleep_for(loop, delay);
+    // A sniffer also refuses for a moment, as while it cuts a slice.
     if (const std::string request = wait.request().SerializeAsString(); request != accepted_request) {
-      if (co_await request_completions(context, wait, deadline)) {
-        accepted_request = request;
-      } else if (!is_urgent) {
-        break;
-      }
+      if (co_await request_completions(context, wait, deadline)) accepted_request = request;
     }
     co_await sleep_for(loop, kPollInterval);
     if (!co_await repeat_lookup(index, manifest)) break;
