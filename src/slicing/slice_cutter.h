@@ -31,8 +31,8 @@ class SliceCutter {
   SlicingOutput take_output() { return std::exchange(output_, {}); }
 
   // Returns the fragments that the buffered slices, and the open slice in `log`, have for `legs` so far.
-  // Their tracks are prefixes of those of the later cut. `streams` are those of `legs`. Returns nothing if
-  // one of them needs more than a copy, or if `legs` have signaling in the last kCleanEndSilence.
+  // Their tracks are prefixes of those of the later cut. `streams` are those of `legs`. Returns nothing
+  // during a cut, if a stream needs more than a copy, or if `legs` have signaling within kCleanEndSilence.
   std::optional<std::vector<EmittedFragment>> copy_fragments(std::span<const LegId> legs,
                                                              std::span<const StreamId> streams,
                                                              const LogEncoder& log, Timestamp now) const;
