@@ -581,6 +581,7 @@ The groups are model-labelled, by the terms in each file's name.
 
 ### Protocol forms and kernel behaviour
 
+- [all-holds-start-at-once](bugs/all-holds-start-at-once.md)
 - [announced-media-not-followed](bugs/announced-media-not-followed.md)
 - [announcement-before-answer-splits-call](bugs/announcement-before-answer-splits-call.md)
 - [answer-after-attempt-timeout](bugs/answer-after-attempt-timeout.md)

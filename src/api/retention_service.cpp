@@ -14,6 +14,10 @@ constexpr Duration kPollInterval = kSecond;
 constexpr Duration kMinPassInterval = 2 * kSecond;
 // Bounds the rate of searches if there are many holds.
 constexpr Duration kPassIntervalPerAction = 50 * kMillisecond;
+// All actions are due when a node takes over the work. Only those that a client may be waiting for start
+// without a limit.
+constexpr int kMaxQueuedPassConcurrency = 2;
+constexpr Duration kNewActionAge = 10 * kSecond;
 
 class RetentionService {
  public:
@@ -28,6 +32,7 @@ class RetentionService {
     while (true) {
       co_await sleep_for(context_.loop, kPollInterval);
       is_leader_ = co_await is_first_api_node();
+      due_jobs_.clear();
       if (is_leader_) (co_await start_passes()).IgnoreError();
     }
   }
@@ -77,18 +82,31 @@ class RetentionService {
       ids.insert(action.id());
       Job& job = jobs_[action.id()];
       if (job.due_time == kMaxTimestamp) continue;
-      if (!job.worker || job.kind != action.kind()) {
+      const bool is_changed = job.worker && job.kind != action.kind();
+      if (!job.worker || is_changed) {
         job.worker.emplace(context_, index_, store_, action);
         job.kind = action.kind();
-      } else if (context_.loop.get_monotonic_time() < job.due_time) {
-        continue;
+        job.due_time = 0;
       }
-      context_.loop.spawn_task(run_pass(job, interval));
+      if (context_.loop.get_monotonic_time() < job.due_time) continue;
+      if (is_changed || context_.clock.get_time() < action.created_at() + kNewActionAge) {
+        context_.loop.spawn_task(run_pass(job, interval));
+      } else {
+        due_jobs_.emplace(job.due_time, &job);
+      }
     }
+    for (int count = runner_count_; count < kMaxQueuedPassConcurrency && !due_jobs_.empty(); ++count)
+      context_.loop.spawn_task(run_due_passes(interval));
     std::erase_if(jobs_, [&](const auto& job) {
       return job.second.due_time != kMaxTimestamp && !ids.contains(job.first);
     });
     co_return absl::OkStatus();
+  }
+
+  Task<> run_due_passes(Duration interval) {
+    ++runner_count_;
+    while (!due_jobs_.empty()) co_await run_pass(*due_jobs_.extract(due_jobs_.begin()).mapped(), interval);
+    --runner_count_;
   }
 
   Task<> run_pass(Job& job, Duration interval) {
@@ -101,7 +119,9 @@ class RetentionService {
   IndexClient& index_;
   StoreClient& store_;
   bool is_leader_ = false;
-  std::map<std::string, Job> jobs_;  // By the id of the action.
+  std::map<std::string, Job> jobs_;          // By the id of the action.
+  std::multimap<Timestamp, Job*> due_jobs_;  // By Job::due_time. Each poll replaces them.
+  int runner_count_ = 0;
 };
 
 }  // namespace
