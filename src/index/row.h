@@ -43,6 +43,9 @@ std::string make_catalog_key(std::string_view name);
 std::string make_coverage_key(int64_t day, std::string_view node);
 // The rows that the seal of a call needs at `now`, unless the call lasted for hours.
 std::vector<std::string> list_recent_coverage_keys(std::string_view node, Timestamp now);
+inline bool is_leg_key(std::string_view key) {
+  return key.size() == kLegKeySize && get_table(key) == Table::kLegs;
+}
 bool is_valid_row_key(std::string_view key);
 // A coverage row belongs to all shards, and any other row to one.
 ShardMask get_row_shards(std::string_view key);
@@ -92,6 +95,16 @@ bool contains_fact(std::string_view values, std::initializer_list<pb::Record::Fa
 // Parses the records of a leg row that have one of `facts`.
 std::vector<pb::Record> select_records(std::string_view values,
                                        std::initializer_list<pb::Record::FactCase> facts);
+
+// What storing a leg row needs to know of its records.
+struct LegRowSummary {
+  Timestamp last_time = 0;
+  std::string tombstones;
+  bool is_kept = false;
+  std::string search_values;  // The records with a search entry.
+};
+
+LegRowSummary summarize_leg_row(std::string_view values);
 
 // Returns an empty message if `bytes` is malformed.
 template <typename Message>

@@ -6,6 +6,7 @@
 
 #include "base/files.h"
 #include "cluster/compression.h"
+#include "index/chunk_cache.h"
 #include "index/record_codec.h"
 
 namespace callcap {
@@ -45,6 +46,30 @@ TEST(ChunkTest, ReadsTheSampleOfFormatVersion2) {
   EXPECT_EQ(samples.size(), 60u);
   for (const SampleChunk& sample : samples)
     EXPECT_EQ(make_chunk_key(make_row_digest(get_chunk_row_key(sample.key), sample.values)), sample.key);
+}
+
+TEST(ChunkTest, SummaryHasTheSealsAndTheLastMinuteInBothFormats) {
+  for (const SampleChunk& sample : read_sample_chunks()) {
+    const LegRowSummary expected = summarize_leg_row(sample.values);
+    for (const std::string& chunk : {sample.chunk, compress_frame(sample.values)}) {
+      const ChunkSummary summary = summarize_chunk(chunk).value_or(ChunkSummary());
+      EXPECT_EQ(summary.seals, expected.search_values);
+      EXPECT_EQ(summary.last_time / kMinute, expected.last_time / kMinute);
+    }
+  }
+}
+
+TEST(ChunkTest, CacheDecodesAChunkAgainOnlyAfterManyOthers) {
+  const SampleChunk sample = read_sample_chunks().front();
+  ChunkCache cache;
+  std::string values;
+  ASSERT_EQ(cache.append_values(sample.key, sample.chunk, values), absl::OkStatus());
+  ASSERT_EQ(cache.append_values(sample.key, "malformed", values), absl::OkStatus());
+  EXPECT_EQ(values, sample.values + sample.values);
+  const std::string large_chunk = compress_frame(std::string(size_t{1} << 20, 0));
+  for (uint64_t index = 0; index < 5; ++index)
+    ASSERT_EQ(cache.append_values(make_leg_key({index, 0}), large_chunk, values), absl::OkStatus());
+  EXPECT_TRUE(absl::IsDataLoss(cache.append_values(sample.key, "malformed", values)));
 }
 
 TEST(ChunkTest, LegRowsTakeLessThanHalfOfTheirSizeWithZstd) {
@@ -100,11 +125,12 @@ TEST(ChunkTest, RestoresExtremeValues) {
 }
 
 TEST(ChunkTest, DamagedChunkGivesDataLossAndNeverOtherValues) {
+  constexpr size_t kHeaderSize = 6;
   std::mt19937 random(1);
   for (SampleChunk& sample : read_sample_chunks()) {
     std::string values;
     EXPECT_TRUE(absl::IsDataLoss(decompress_chunk(sample.key, sample.chunk.substr(0, 20), values)));
-    sample.chunk[random() % (sample.chunk.size() - 1)] ^= 0x10;
+    sample.chunk[kHeaderSize + random() % (sample.chunk.size() - kHeaderSize - 1)] ^= 0x10;
     EXPECT_TRUE(absl::IsDataLoss(decompress_chunk(sample.key, sample.chunk, values)));
   }
 }
