@@ -4,11 +4,15 @@
 
 namespace callcap {
 
+// By peer, the shard whose chunks are being copied from it. Other peers take that shard last, so that each
+// chunk is sent once.
+using CopyClaims = std::map<std::string, ShardMask>;
+
 // Copies what one peer has and the local replica lacks, for the shards that they share. Used on the event
 // loop only.
 class PeerRepair {
  public:
-  PeerRepair(NodeContext& context, Replica& replica, std::string peer);
+  PeerRepair(NodeContext& context, Replica& replica, CopyClaims& claims, std::string peer);
 
   // Reads the peer's change log from the saved cursor. A shard without a cursor is first compared in full,
   // over as many rounds as that takes. The first round after that, a start or a disconnection also compares
@@ -40,21 +44,32 @@ class PeerRepair {
   struct TableScan {
     ShardMask shard = 0;
     std::string next_key;
+    bool copies_chunks = false;  // The replica lacked most legs of the previous page.
   };
 
   template <typename Function>
   Task<std::invoke_result_t<Function>> read_store(Function function);
   void advance_complete_times(const pb::ListDigestsResponse& changes);
+  ShardMask get_foreign_claims() const;
   Task<Status> compare_tables(ShardMask shards);
+  Task<Status> compare_table_page();
+  // Removes the chunks that it has stored from `listing`.
+  Task<Status> store_listed_chunks(pb::ListDigestsResponse& listing);
   // Returns the peer's first response.
   Task<StatusOr<pb::ListDigestsResponse>> repair_source(pb::ListDigestsRequest::Source source,
                                                         ShardMask shards);
   Task<StatusOr<pb::ListDigestsResponse>> repair_page(const pb::ListDigestsRequest& request);
+  Task<StatusOr<pb::ListDigestsResponse>> read_listing(const pb::ListDigestsRequest& request);
+  Task<StatusOr<std::vector<std::string>>> find_differing_keys(const pb::ListDigestsRequest& request,
+                                                               const pb::ListDigestsResponse& listing);
+  Task<Status> repair_rows(std::span<const std::string> keys);
+  void adapt_window(size_t row_count, Timestamp start_time, const Status& status);
   Task<Status> copy_window(std::span<const std::string> keys);
   Task<Status> copy_rows(std::span<const std::string> keys);
 
   NodeContext& context_;
   Replica& replica_;
+  CopyClaims& claims_;
   pb::RepairCursor& cursor_;
   uint64_t epoch_ = 0;  // At the start of the running round, as is `generation_`.
   uint64_t generation_ = 0;
