@@ -107,7 +107,8 @@ CaptureResult LiveCapture::poll_source(const CaptureInput& input) {
   const bool can_input_wait = input.has_two_copies && has_calls && min_batch_duration == 0 &&
                               time_ < slice_end && !has_backlog && poll.ring_fill < kMaxDeferredRingFill;
   result.batch->is_deferrable = !has_deferred_input_ && (has_input ? can_input_wait : !is_idle) &&
-                                batch_output.fragments.empty() && !batch_output.coverage;
+                                batch_output.fragments.empty() && batch_output.receipts.empty() &&
+                                !batch_output.coverage;
   has_deferred_input_ = has_input && result.batch->is_deferrable;
   result.batch->is_buffered = is_buffered;
   result.batch->needs_checkpoint = time_ == slice_end && input.is_checkpoint_due;
