@@ -604,9 +604,10 @@ std::optional<CallTail> EngineCore::copy_call_tail(std::span<const LegId> legs) 
   const TimeRange range = {complete_until_, state_.now + 1};
   if (filters_.may_report_gap(range) || shared_addresses_.may_report_loss(range)) return std::nullopt;
   // A recording rule examines each packet once, in the order of the slices.
-  const auto is_clean = [this](const LegId& leg) {
+  const auto is_clean = [&](const LegId& leg) {
     return tracker_->has_clean_end(leg) && !tracker_->has_unpublished_leg(leg.call_id_hash) &&
-           !tracker_->get_recording_evidence(leg, [](const std::string&) { return Timestamp{0}; });
+           !tracker_->get_recording_evidence(leg, range.start,
+                                             [](const std::string&) { return Timestamp{0}; });
   };
   if (!std::ranges::all_of(legs, is_clean)) return std::nullopt;
   const std::optional<std::vector<StreamId>> streams = list_silent_streams(state_, legs, range.start);
