@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/time_units.h"
-#include "records/unanswered_queries.h"
 #include "sniffer/log_space.h"
 
 namespace callcap {
@@ -22,6 +21,10 @@ constexpr double kUrgentRingFill = 0.25;
 constexpr Duration kNextPollTimeout = 500 * kMillisecond;
 constexpr Duration kNextPollCheckInterval = 25 * kMillisecond;
 
+// Early seals get this share of the capture thread, averaged over this time.
+constexpr int kMaxCompletionPercent = 10;
+constexpr Duration kCompletionBurstDuration = 2 * kSecond;
+
 // An estimate, for each stream and leg.
 constexpr size_t kCheckpointBytesPerEntry = 1024;
 
@@ -29,13 +32,6 @@ constexpr size_t kCheckpointBytesPerEntry = 1024;
 constexpr double kDiskBudgetHeadroom = 1.25;
 constexpr double kReportedTableUtilization = 0.8;
 constexpr Duration kReportedPublishLag = 30 * kSecond;
-
-// Only a node that has the call answers a query, so one that was delivered needs no answer.
-void remove_unanswered_queries(pb::Coverage& coverage) {
-  auto& losses = *coverage.mutable_losses();
-  const auto is_query = [](const pb::Loss& loss) { return loss.reason() == kUnansweredQueryReason; };
-  losses.erase(std::remove_if(losses.begin(), losses.end(), is_query), losses.end());
-}
 
 Timestamp get_unread_question_time(const RecoveredLog& log) {
   const Timestamp time = log.engine.get_metadata().questions_read_until();
@@ -177,6 +173,7 @@ std::optional<std::string> CaptureLoop::commit_batches(Timestamp now) {
     if (writes.has_durable_copy()) inbox_.commit_updates(std::exchange(unlogged_update_count_, 0));
     for (EmittedFragment& fragment : batch.output.fragments)
       fragment.origin.is_live = fragment.record.has_fragment();
+    // Only a node that has the call answers a query, so one that was delivered needs no answer.
     if (batch.output.coverage && !outbox_.has_unreachable_peer())
       remove_unanswered_queries(*batch.output.coverage);
     publisher_.submit_output(std::move(batch.output));
@@ -184,12 +181,29 @@ std::optional<std::string> CaptureLoop::commit_batches(Timestamp now) {
   return position;
 }
 
+Task<> CaptureLoop::wait_for_poll(Timestamp time) {
+  const Timestamp deadline = context_.loop.get_monotonic_time() + kNextPollTimeout;
+  while (load_.capture_time < time && context_.loop.get_monotonic_time() < deadline)
+    co_await sleep_for(context_.loop, kNextPollCheckInterval);
+}
+
+Task<bool> CaptureLoop::complete_call(pb::CompletionRequest request) {
+  EventLoop& loop = context_.loop;
+  co_await wait_for_poll(context_.clock.get_time());
+  if (load_.has_backlog || publisher_.get_deferred_range_count() > 0) co_return false;
+  co_return co_await run_in_worker(loop, WorkerPool::kCapture, [&] {
+    const Timestamp start = loop.get_monotonic_time();
+    if (completion_budget_time_ > start + kCompletionBurstDuration) return false;
+    const bool is_complete = capture_.complete_call(request);
+    completion_budget_time_ = std::max(completion_budget_time_, start) +
+                              (loop.get_monotonic_time() - start) * 100 / kMaxCompletionPercent;
+    return is_complete;
+  });
+}
+
 Task<bool> CaptureLoop::find_pending_call(uint64_t call_id_hash) {
   EventLoop& loop = context_.loop;
-  const Timestamp request_time = context_.clock.get_time();
-  const Timestamp deadline = loop.get_monotonic_time() + kNextPollTimeout;
-  while (load_.capture_time < request_time && loop.get_monotonic_time() < deadline)
-    co_await sleep_for(loop, kNextPollCheckInterval);
+  co_await wait_for_poll(context_.clock.get_time());
   if (co_await run_in_worker(loop, WorkerPool::kCapture,
                              [&] { return capture_.has_unpublished_leg(call_id_hash); }))
     co_return true;
