@@ -261,7 +261,7 @@ pb::Row make_record_row(pb::Record record) {
     const uint64_t field = reader.read_varint() >> 3;
     if (field == pb::Record::kTimeFieldNumber) {
       header.time = reader.read_varint();
-    } else if (field >= pb::Record::kLegState && field <= pb::Record::kWithheldOwners) {
+    } else if (field >= pb::Record::kLegState && field <= pb::Record::kEarlySeal) {
       header.fact = static_cast<pb::Record::FactCase>(field);
       break;
     } else if (const ByteView content = reader.read_sized_bytes(); field == pb::Record::kNodeFieldNumber) {
@@ -282,6 +282,19 @@ bool contains_fact(std::string_view values, std::initializer_list<pb::Record::Fa
     if (std::ranges::count(facts, read_record_header(*value).fact)) return true;
   }
   return false;
+}
+
+LegRowSummary summarize_leg_row(std::string_view values) {
+  LegRowSummary summary;
+  while (const auto value = take_value(values)) {
+    const RecordHeader header = read_record_header(*value);
+    summary.last_time = std::max(summary.last_time, header.time);
+    if (header.fact == pb::Record::kDeletion) append_value(summary.tombstones, *value);
+    summary.is_kept |= header.fact == pb::Record::kKeep;
+    if (header.fact == pb::Record::kKeep || header.fact == pb::Record::kSeal)
+      append_value(summary.search_values, *value);
+  }
+  return summary;
 }
 
 std::vector<pb::Record> select_records(std::string_view values,

@@ -181,6 +181,23 @@ Status RowStore::store_rows(const std::vector<pb::Row>& rows, Timestamp now) {
   return table_.store_rows(new_rows, is_unsealed, now);
 }
 
+StatusOr<std::vector<std::string>> RowStore::store_copied_rows(size_t shard, std::vector<CopiedRow> rows,
+                                                               Timestamp now) {
+  RETURN_IF_ERROR(table_.remove_unstorable_rows(rows, now));
+  // The lock waits for the values that `calls_` has and `buffer_` does not yet.
+  const auto is_buffered = [&](const CopiedRow& row) {
+    const std::lock_guard lock(buffering_mutex_);
+    return !buffer_.get_values(row.key).empty();
+  };
+  written_shards_ |= get_shard_bit(shard);
+  RETURN_IF_ERROR(calls_.store_copied_rows(shard, rows, is_buffered, [&](std::vector<Mutation> mutations) {
+    return table_.store_copied_rows(rows, std::move(mutations), now);
+  }));
+  std::vector<std::string> keys;
+  for (CopiedRow& row : rows) keys.push_back(std::move(row.key));
+  return keys;
+}
+
 Status RowStore::trim_journal() {
   // A batch is in the active file before it is in the buffer, so the order of these reads matters.
   const Timestamp active_file_id = journal_.get_active_file_id();
@@ -340,7 +357,10 @@ StatusOr<pb::SearchResponse> RowStore::search_calls(pb::SearchRequest request, S
 StatusOr<pb::ListDigestsResponse> RowStore::list_digests(const pb::ListDigestsRequest& request,
                                                          Timestamp now) const {
   if (request.source() == pb::ListDigestsRequest::TABLE) {
-    return table_.list_chunks(request.shards(), request.start_key(), kListedDigestCount);
+    const bool includes_content = request.chunk_limit() != 0;
+    return table_.list_chunks(request.shards(), request.start_key(),
+                              includes_content ? request.chunk_limit() : kListedDigestCount,
+                              includes_content);
   }
   if (request.source() == pb::ListDigestsRequest::CHANGE_LOG) {
     return table_.list_changes(request.shards(), request.log_position(), kListedDigestCount, now);
@@ -356,12 +376,20 @@ StatusOr<pb::ListDigestsResponse> RowStore::list_digests(const pb::ListDigestsRe
   return response;
 }
 
-StatusOr<std::vector<std::string>> RowStore::find_differing_keys(
-    const pb::ListDigestsResponse& listing) const {
+StatusOr<std::vector<std::string>> RowStore::find_differing_keys(const pb::ListDigestsResponse& listing,
+                                                                 bool is_table_page) const {
+  // One scan finds most chunks of a page.
+  std::vector<std::string> stored_keys;
+  const auto first_leg = std::ranges::find_if(listing.digests(), is_leg_key, &pb::RowDigest::key);
+  if (is_table_page && first_leg != listing.digests().end() &&
+      is_leg_key(listing.digests().rbegin()->key())) {
+    ASSIGN_OR_RETURN(stored_keys,
+                     table_.list_chunk_keys(first_leg->key(), listing.digests().rbegin()->key()));
+  }
   std::set<std::string> keys;
   for (const pb::RowDigest& listed : listing.digests()) {
     const std::string& key = listed.key();
-    if (!is_valid_row_key(key)) continue;
+    if (!is_valid_row_key(key) || std::ranges::binary_search(stored_keys, make_chunk_key(listed))) continue;
     if (make_row_digest(key, merge_values(key, buffer_.get_values(key))).digest() == listed.digest())
       continue;
     ASSIGN_OR_RETURN(const bool is_stored, table_.contains_chunk(listed));

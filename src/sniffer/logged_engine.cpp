@@ -2,6 +2,7 @@
 
 #include "base/range_algebra.h"
 #include "records/conversions.h"
+#include "records/timeouts.h"
 #include "records/unanswered_queries.h"
 
 namespace callcap {
@@ -28,6 +29,12 @@ void add_loss(pb::Loss loss, pb::LogCheckpoint& state) {
 }
 
 }  // namespace
+
+void remove_unanswered_queries(pb::Coverage& coverage) {
+  auto& losses = *coverage.mutable_losses();
+  const auto is_query = [](const pb::Loss& loss) { return loss.reason() == kUnansweredQueryReason; };
+  losses.erase(std::remove_if(losses.begin(), losses.end(), is_query), losses.end());
+}
 
 LoggedEngine::LoggedEngine(const EngineOptions& options, const std::shared_ptr<const Topology>& topology,
                            pb::BatchMetadata metadata)
@@ -61,6 +68,41 @@ ImmediateOutput LoggedEngine::take_immediate_output() {
   state_.set_state_start(std::max(state_.state_start(), output.state_start));
   complete_until_ = std::max(complete_until_, output.complete_until);
   return {std::move(output.peer_updates), std::move(output.filter_updates)};
+}
+
+bool LoggedEngine::complete_call(const pb::CompletionRequest& request) {
+  std::vector<LegId> legs;
+  for (const pb::CompletionRequest::Leg& leg : request.legs()) legs.push_back(from_proto(leg.id()));
+  std::erase_if(completion_times_,
+                [this](const auto& entry) { return entry.second < covered_until_ - kTailDuration; });
+  if (const auto known = completion_times_.find(legs);
+      known != completion_times_.end() && known->second >= request.until())
+    return true;
+  if (metadata_.end_time() < request.until()) return false;
+  std::optional<CallTail> tail = engine_->copy_call_tail(legs);
+  if (!tail) return false;
+  completion_times_[legs] = tail->end;
+  for (EmittedFragment& fragment : tail->fragments) {
+    fragment.origin.is_urgent = true;
+    output_.fragments.push_back(std::move(fragment));
+  }
+  // No packet of the call waits for a verdict, so its receipts need no delay.
+  for (const auto& [time, receipt] : pending_receipts_) {
+    if (std::ranges::count(legs, from_proto(receipt.leg())) != 0) tail->records.push_back(receipt);
+  }
+  pb::Coverage coverage = make_coverage({covered_until_, tail->end});
+  // A query is about a call that this node does not know.
+  remove_unanswered_queries(coverage);
+  for (const pb::CompletionRequest::Leg& leg : request.legs()) {
+    pb::CompletionRecord& completion =
+        *output_.receipts.emplace_back(make_record(from_proto(leg.id()), state_.node(), leg.start()))
+             .mutable_completion();
+    *completion.mutable_coverage() = coverage;
+    for (const pb::Record& record : tail->records) {
+      if (from_proto(record.leg()) == from_proto(leg.id())) *completion.add_records() = record;
+    }
+  }
+  return true;
 }
 
 BatchOutput LoggedEngine::finish_batch(pb::BatchMetadata metadata) {
@@ -99,9 +141,7 @@ BatchOutput LoggedEngine::finish_input(Timestamp checkpoint_time) {
   return finish_batch(metadata_);
 }
 
-std::optional<pb::Coverage> LoggedEngine::take_coverage() {
-  const TimeRange range{covered_until_, std::min(complete_until_, metadata_.end_time())};
-  if (range.is_empty()) return std::nullopt;
+pb::Coverage LoggedEngine::make_coverage(TimeRange range) const {
   pb::Coverage coverage;
   coverage.set_node(state_.node());
   *coverage.mutable_range() = to_proto(range);
@@ -119,6 +159,13 @@ std::optional<pb::Coverage> LoggedEngine::take_coverage() {
     pb::Loss& loss = *coverage.add_losses() = pending;
     *loss.mutable_range() = to_proto(overlap);
   }
+  return coverage;
+}
+
+std::optional<pb::Coverage> LoggedEngine::take_coverage() {
+  const TimeRange range{covered_until_, std::min(complete_until_, metadata_.end_time())};
+  if (range.is_empty()) return std::nullopt;
+  pb::Coverage coverage = make_coverage(range);
   remove_losses_before(range.end, state_);
   covered_until_ = range.end;
   return coverage;
