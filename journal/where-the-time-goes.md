@@ -58,3 +58,7 @@ At 437,000 observations per CPU-second, this code is slower than that of [the ea
 **What failed.** The check of the other calls during the faults timed out, because planning 550,000 calls takes a checker 40 s and each sampled call more. I then lost the sampled manifests, by releasing the machines before I saw that
 their copy had been refused for its size. So this run does not show the share of unaffected calls. The sealers counted 77,000 seals with gaps, where 28,000 calls passed a destroyed machine; they also counted 620,000 seals of 548,000 calls,
 because several sealers can seal one call at once. In the rehearsal, two generators with one thread each ran 1.2 and 1.6 s late, which failed its check; they got more cores.
+
+## Second table
+
+**Questions.** What did the speed work change at this size? Does an early seal arrive within 5 s when a call's nodes are separate machines? Which share of the calls that pass no destroyed machine is affected?
