@@ -26,3 +26,8 @@ The provisional dump of a 10-minute call took 274 to 300 ms, and 293 to 382 ms b
 ## Remaining limit
 
 Checking a wrong token holds a handler thread for one index lookup. While the index does not answer, 512 such requests at a time delay all others.
+
+## A queue for downloads
+
+With 200 parallel clients, half got 503 at the limit of 64 downloads. A download now waits in arrival order, and one that waits for shared memory delays only the others that need some. The queue holds 320,
+because each entry occupies one of 512 handler threads. A client retries only a 503 with `Callcap-Busy`, so that an outage is still reported at once.
