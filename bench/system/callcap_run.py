@@ -8,6 +8,7 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+from bench.system.early_seals import EarlySealProbe
 from bench.system.fleet_disk import measure_data_bytes, measure_index_bytes_per_call
 from bench.system.measurement import Measurement, measure_disk_bytes, measure_steady_state
 from tools.harness.cluster import Cluster, JsonObject, add_dedicated_nodes, add_service_nodes, start_cluster
@@ -32,6 +33,7 @@ class RunOptions:
     client_count: int
     sample_size: int  # 0 checks every call.
     is_combined: bool = False
+    early_sample_size: int = 0  # For EarlySealProbe, whose lookups add to the CPU time.
     measures_fleet_disk: bool = False
 
 
@@ -100,6 +102,7 @@ def measure_callcap(scenario: JsonObject, options: RunOptions) -> Measurement:
         play_traffic(cluster, scenario) as playback,
     ):
         pids = {node.name: node.get_pid() for node in (cluster.etcd, *cluster.nodes.values())}
+        probe = EarlySealProbe(playback, options.early_sample_size) if options.early_sample_size else None
         playback.sleep_until(0)
         initial_cpu_seconds = {name: get_cpu_seconds(pid) for name, pid in pids.items()}
         steady_state = measure_steady_state(playback, pids)
@@ -133,6 +136,8 @@ def measure_callcap(scenario: JsonObject, options: RunOptions) -> Measurement:
             "busiest_nodes": busiest_nodes,
             "check": playback.check_calls("--sample", options.sample_size, client_count=options.client_count),
         }
+        if probe:
+            details["early_seals"] = probe.summarize_samples()
         if options.measures_fleet_disk:
             report_progress("Waiting until the index has flushed all calls")
             details["all_call_count"] = call_count = len(list_calls(playback.scenario))
