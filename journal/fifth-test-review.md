@@ -20,7 +20,7 @@ By a model that wrote none of these changes. The verdicts are model-labelled, an
 |---|---|
 | 4d234f7d: the upgrade test's early calls get the real outages | Accepted. Packets and digests are compared as before, and "no gap" is new. It now accepts a possible gap that overlaps a real stop, as the manual says. The outages would also excuse an unconfirmed end if they overlapped those calls, so the first check must keep waiting for the final seal |
 | The early seal's checkers | Accepted after three repairs. The checker took any answer without a final seal for an early one, also where it had asked for the final seal. The simulation accepted a revoked early seal after any fault. The new rules had no falsified records. All earlier clients now ask for the final seal, and keep their limits |
-| `machine_test.cpp` | **Weaker.** A new test replaced the file, which deleted `AreFoundByAnyLabelAndInterfaceName`, the only test of two fixed bugs |
+| `machine_test.cpp` | **Weaker.** A new test replaced the file, which deleted `AreFoundByAnyLabelAndInterfaceName`, the only test of two fixed bugs. It has been restored |
 | `no_clock_spread.json` gets exact index clocks, and its expected failure passes | A changed workload, accepted. Cluster time follows the index nodes, whose clocks the simulator set up to 30 ms off, while the check allowed 10 ms. No other plan changes |
 | `test_split_removed_packets.py` has two new expected failures | Accepted. Both inputs also fail at c8427fe9, which was run. Two former ones pass, and 14 regression inputs are new |
 | `QuietAudioTakes...` allows 98 bytes per packet in place of 93 | A wider size limit, for a codec that is worse on uniform noise. It is no fault test, and `CompressesInputBatches` falls from 90,000 to 60,000 bytes |

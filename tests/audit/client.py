@@ -47,6 +47,7 @@ class Client:
         self._record = record
         self._clock = clock
         self._context = ssl.create_default_context(cafile=access.ca_file)
+        self._preference = "final-seal"
         self._lock = threading.Lock()
         self._request_counts: Counter[str] = Counter()
 
@@ -60,7 +61,7 @@ class Client:
         method, path = request.split()
         start = self._clock.get_time()
         try:
-            headers = {"Authorization": f"Bearer {token}", "Prefer": "final-seal"}
+            headers = {"Authorization": f"Bearer {token}", "Prefer": self._preference}
             connection.request(method, path, headers=headers)
             response = connection.getresponse()
             status, headers, body, error = response.status, dict(response.getheaders()), response.read(), ""

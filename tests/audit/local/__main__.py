@@ -19,6 +19,7 @@ from ..emitter import create_namespace, emit_traffic
 from ..plan import Clock, Plan, read_plan
 from ..tls import create_certificate, get_key_log
 from .checks import TOLERATED_PREFIX, check_record
+from .early_requests import follow_early_seals
 from .injection import Machine
 from .layout import ETCD, IDLE_SNIFFER, RETENTION_SECONDS, Scenario, get_role, get_site
 from .object_store import ObjectStore
@@ -70,6 +71,8 @@ def record_clients(scenario: Scenario, cluster: Cluster, machines: list[Machine]
     if "policies" in plan.features:
         children.append(multiprocessing.Process(
             target=follow_policies, args=(plan, access, directory, scenario.end_seconds)))
+    if "early_seals" in plan.features:
+        children.append(multiprocessing.Process(target=follow_early_seals, args=(plan, access, directory)))
     injectors: list[Machine | ObjectStore] = [*machines, *filter(None, [object_store])]
     with contextlib.ExitStack() as stack, ThreadPoolExecutor(len(injectors)) as executor:
         for child in children:

@@ -11,12 +11,13 @@ from ..call_checks import CallCheck
 from ..calls import Call, draw_calls
 from ..client import NO_CALL
 from ..dump_checks import RECOVERY_SECONDS, SEAL_DEADLINE, DumpCheck
-from ..evidence import NON_FAILURE_KINDS, Evidence, Report
+from ..evidence import CLOCK_TOLERANCE, NON_FAILURE_KINDS, Evidence, Report
 from ..pcapng import Dump
 from ..plan import Plan
 from ..record import Exchange, Record
 from ..run_checks import (check_audit_log, check_availability, check_listing, check_signaling_delay,
                           describe_call, read_page_items, split_histories)
+from ..traffic import Observation
 from .layout import ETCD, IDLE_SNIFFER, OBJECT_STORE, get_role, get_site
 from .policy_checks import check_policies
 from .record_checks import check_records_and_statistics
@@ -59,7 +60,9 @@ class PersistentCallCheck(CallCheck):
         if self._report.violations.pop("silent_loss", None):
             self._check_losses("manifest", "dump", "silent_loss")
         self._check_losses("provisional_manifest", "provisional", "provisional_silent_loss")
+        self._check_losses("early_manifest", "early_dump", "early_silent_loss")
         self._check_provisional_dumps()
+        self._check_early_seals()
         self._check_deletion()
         self._check_keep()
         self._check_token()
@@ -95,6 +98,10 @@ class PersistentCallCheck(CallCheck):
             if answer.headers.get("Callcap-Content") == "provisional":
                 horizon = answer.start - PROVISIONAL_LAG_SECONDS
                 check.missing = [emission for emission in check.missing if emission.time < horizon]
+            if complete_until := answer.headers.get("Callcap-Complete-Until"):
+                horizon = self._evidence.plan.parse_time(complete_until) - CLOCK_TOLERANCE
+                check.missing = [item for item in check.missing if horizon > item.time
+                                 + self._evidence.get_lateness(item.node, item.time, item.time)]
             possible_gaps = [gap for gap in manifest.get("possible_gaps", []) if check.missing and gap["node"]
                              in self._call.get_nodes() and not self._is_node_named(gap["node"], dump)]
             self._report.counts[f"{dump_operation}_loss_checks"] += 1
@@ -111,12 +118,45 @@ class PersistentCallCheck(CallCheck):
                 self._reject_answer("unstable_revision", answer)
             self._create_dump_check(self._report, self._read_dump(answer)).check_packets()
 
+    def _check_early_seals(self) -> None:
+        """An early seal follows the end and lasts, and each later dump has its packets."""
+        call, deletion_start = self._call, self._find_start("delete", "delete_kept")
+        answers = [item for item in self._select_answers("early_manifest", "early_dump", "dump")
+                   if item.end < deletion_start]
+        digests: dict[str, str] = {}
+        first_seal: Exchange | None = None
+        early_dumps: list[tuple[float, set[Observation]]] = []
+        for answer in answers:
+            if answer.status != 200:
+                if first_seal and answer.operation != "dump" and first_seal.end < answer.start:
+                    self._reject_answer("early_seal_revoked", answer)
+                continue
+            if answer.operation == "early_manifest":
+                continue
+            revision, dump = answer.headers["Callcap-Revision"], self._read_dump(answer)
+            if digests.setdefault(revision, answer.body_digest) != answer.body_digest:
+                self._reject_answer("unstable_revision", answer)
+            check = self._create_dump_check(self._report, dump)
+            check.check_packets()
+            if any(end < answer.start and packets - check.positions.keys() for end, packets in early_dumps):
+                self._reject_answer("dump_shrank", answer, "after an early seal")
+            if complete_until := answer.headers.get("Callcap-Complete-Until"):
+                early_dumps.append((answer.end, set(check.positions)))
+                end = self._evidence.plan.parse_time(complete_until)
+                if (not call.end < end < answer.end + CLOCK_TOLERANCE or answer.operation == "dump"
+                        or "Complete until" not in dump.comment or answer.start > call.end + SEAL_DEADLINE):
+                    self._reject_answer("invalid_early_seal", answer, f"with complete_until {end:.2f}")
+                if not first_seal:
+                    first_seal = answer
+                    self._report.counts["early_seals"] += 1
+                    self._report.samples[f"early_dump_seconds_{call.index % 4}"].append(answer.end - call.end)
+
     def _check_deletion(self) -> None:
         """A Call-ID stays deleted once its deletion was confirmed, or a lookup has shown it."""
         deletion_start = self._find_start("delete")
         found_paths = set()
         deletion_ends: dict[str, float] = {}
-        for answer in self._select_answers("manifest", "dump", "delete", "provisional"):
+        for answer in self._select_answers("manifest", "dump", "delete", "provisional", "early_dump"):
             path = answer.request.split()[1].partition("?")[0].removesuffix("/pcapng")
             if answer.operation == "delete":
                 if answer.status == 200:

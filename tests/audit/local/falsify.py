@@ -77,6 +77,11 @@ FALSIFICATIONS: list[tuple[str, str, int, Change]] = [
     ("silent_exclusion", "manifest", 200, set_fields(gaps=[])),
     ("withheld_payload_stored", "dump", 200, lambda exchange, body: (
         replace(exchange, operation="withheld"), body)),
+    ("early_silent_loss", "early_dump", 200, DROP_PACKET),
+    ("dump_shrank", "dump", 200, DROP_PACKET),
+    ("early_seal_revoked", "early_manifest", 200, set_status(409)),
+    ("invalid_early_seal", "early_dump", 200, lambda exchange, body: (
+        replace(exchange, headers=exchange.headers | {"Callcap-Complete-Until": "2000-01-01T00:00Z"}), body)),
     ("held_call_deleted", "delete_held", 409, set_status(200)),
     ("hold_not_applied", "manifest", 200, set_fields(is_held=False)),
     ("erased_call_returned", "erased_manifest", 404, set_status(200)),
