@@ -30,13 +30,13 @@ struct StoragePolicy {
 // What a sniffer knows that helps to choose the encoder of a fragment, or to encode it.
 struct FragmentOrigin {
   bool is_live = false;    // False for the output of a replay.
-  bool is_urgent = false;  // A lookup waits for it, so it is encoded without the rest of its slice.
   std::vector<RtpRoute> rtp_routes;
   // For a fragment without RTP, the other nodes that own a media address of its leg.
   std::vector<std::string> media_nodes;
   std::vector<SrtpKey> srtp_keys;  // Those in the signaling of the fragment, the latest first.
   std::shared_ptr<const RecordingEvidence> recording;  // Null if no rule can apply.
   StoragePolicy policy;
+  bool is_urgent = false;  // A lookup waits for it, so it is encoded without the rest of its slice.
 };
 
 }  // namespace callcap
