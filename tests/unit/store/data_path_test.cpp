@@ -74,7 +74,7 @@ class DataPathTest : public testing::Test {
 
   void start_writes(const std::vector<Fragment>& fragments) {
     for (const Fragment& fragment : fragments)
-      cluster.start_write(fragment, {true, list_rtp_routes(fragment.tracks)});
+      cluster.start_write(fragment, {.is_live = true, .rtp_routes = list_rtp_routes(fragment.tracks)});
   }
 
   double get_block_count(int hop) { return cluster.sum_metric("store_blocks_total", get_hop_name(hop)); }
@@ -141,7 +141,7 @@ TEST_F(DataPathTest, RequestsPayloadThatChangedBetweenNodes) {
 
 TEST_F(DataPathTest, BusyRelayEncodesItsCalls) {
   const std::vector<Fragment> fragments = make_fragments(2, cluster.run_until_emission());
-  FragmentOrigin origin{true, list_rtp_routes(fragments[0].tracks)};
+  FragmentOrigin origin{.is_live = true, .rtp_routes = list_rtp_routes(fragments[0].tracks)};
   origin.rtp_routes.resize(8000, origin.rtp_routes[0]);
   cluster.start_write(fragments[0], origin);
   start_writes({fragments[1]});
@@ -154,7 +154,7 @@ TEST_F(DataPathTest, NewCallOfALateRelayGetsOneBlock) {
   for (const size_t track_count : {4, 8000}) {
     for (const bool has_gateway : {false, true}) {
       const auto start_relay_write = [&](const Fragment& fragment) {
-        FragmentOrigin origin{true, list_rtp_routes(fragment.tracks)};
+        FragmentOrigin origin{.is_live = true, .rtp_routes = list_rtp_routes(fragment.tracks)};
         origin.rtp_routes.resize(track_count, origin.rtp_routes[0]);
         cluster.start_write(fragment, origin);
       };

@@ -65,7 +65,8 @@ TEST(SrtpKeyTest, KeysFollowTheirCallToAnotherEncoder) {
       const FragmentOrigin origin{
           .is_live = true, .media_nodes = {media_node}, .srtp_keys = find_srtp_keys(kSdp)};
       store_fragment(cluster, ++call, make_signaling(), origin, signaling_node);
-      EXPECT_LT(store_fragment(cluster, call, media, {true, list_rtp_routes(media.tracks)}, media_node),
+      EXPECT_LT(store_fragment(cluster, call, media,
+                               {.is_live = true, .rtp_routes = list_rtp_routes(media.tracks)}, media_node),
                 kCiphertextSize / 4);
     }
   }
