@@ -415,7 +415,17 @@ Verdict make_withheld_verdict(const RangeEvidence& evidence, const Decision& dec
 // The capture can lack every SDP with one port of a call. Adds as candidates the calls that own RTP which
 // starts together with the range's run, between the same addresses.
 void add_flow_owners(const RangeContext& context, Verdict& withheld) {
-  if (withheld.get_kind() == Ownership::Kind::kForeign) return;
+  // A copy on the addresses of a call can yet attribute the range, unless the range has a candidate.
+  const auto is_undecided_copy = [&](StreamId id) {
+    const StreamHistory* copy = context.streams.find_history(id);
+    return copy && !copy->find_range(context.start + kTimeTolerance).verdict.is_attributed() &&
+           !context.bindings.list_pair_bindings(copy->key.source, copy->key.destination).empty();
+  };
+  if (withheld.get_kind() == Ownership::Kind::kForeign ||
+      (withheld.get_kind() == Ownership::Kind::kUnknown &&
+       !context.has_elapsed(context.start + kAnswerWindow) &&
+       std::ranges::any_of(context.stream.dependents, is_undecided_copy)))
+    return;
   for (const StreamHistory* other : context.list_flow_streams()) {
     if (other->key.kind != StreamKind::kRtp ||
         std::abs(other->first_time - context.run_start) > kMaxDirectionSkew ||
