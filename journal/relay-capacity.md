@@ -53,7 +53,17 @@ A relay without the store role still sends each payload twice, to its mirror and
 
 ## Measurements
 
-**No run had a quiet machine, so none shows the capacity.** One run each, on 32 vCPUs at load averages of 50 to 230. In every run at the full packet rate, the node
+`bench.scale.one_node --seconds 100 --combined` at 2263a10a, on an idle machine with 32 vCPUs, with all data in `/dev/shm`. One run each:
+
+| Calls | Result |
+|--:|---|
+| 10,000 | 1.78 million observations/s in 1.7 cores and 3,045 MiB. No drop or shed call, and 500 of 500 calls exact. Longest pause 101 ms, of which 100 are the interval. Snapshots of 119 MB took 58 ms. 0.52 bytes sent per wire byte |
+| 15,000 | **Packets were dropped** from second 46. Not diagnosed. The default ring holds 390 ms at this rate |
+| 20,000 | **The same** from second 29. Some calls with gaps also had a false `no_audio` finding |
+
+Two runs with 400 and 700 calls, small rings and pauses of up to 7 s had drops but no false finding. In all these runs the model of the ring reported its drops only as lost signaling.
+
+Earlier runs, one each, on 32 vCPUs at load averages of 50 to 230. In every run at the full packet rate, the node
 got under 2 cores and shed calls.
 
 | Run | Result |
@@ -68,8 +78,8 @@ The shorter interval, the checkpoint ratio, and the hash lookups of filters and 
 
 ## What stands in the way
 
-- **Work per call on the capture thread.** 20,000 calls at a fiftieth of the packet rate took 0.34 to 0.48 cores, in a flat profile: evaluating ranges 13%, `refresh_legs` 9%,
-  peer updates 8%, planning the cut 8%. Shedding starts at 0.76, which leaves 70 to 100 ns for each of 4 million packets, and they take more. Recording must move to its own thread.
+- **Work per call on the capture thread.** On the loaded machine, 20,000 calls at a fiftieth of the packet rate took 0.34 to 0.48 cores, in a flat profile: evaluating ranges 13%, `refresh_legs` 9%,
+  peer updates 8%, planning the cut 8%. Shedding starts at 0.76. On the idle machine, the capture and cut threads together took 0.35 at 10,000 calls, so the stalls below probably come first.
 - **Polls start from the event loop,** which took up to 100 ms of CPU time between two polls for the fragments of 20,000 calls. Planning a cut took up to 210 ms.
 - **A late relay does more work.** It moves and spills packets on the capture thread, sends complete fragments, and copies its log to a new mirror.
 - **One stripe is in flight at a time.** A slice of 20,000 calls has about 40, which must be synced within 2.5 s.

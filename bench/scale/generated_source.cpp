@@ -98,7 +98,10 @@ void GeneratedSource::fill_ring() {
     }
     if (unreleased_size_ + entry.size > options_.ring_size) {
       next_result_.dropped_packet_count += packet_count;
-      next_result_.losses.push_back({CaptureLoss::Scope::kSignaling, {filled_until_, entry.end}});
+      // This ring stands for all three.
+      using enum CaptureLoss::Scope;
+      for (const CaptureLoss::Scope scope : {kSignaling, kMedia, kUnmatched})
+        next_result_.losses.push_back({scope, {filled_until_, entry.end}});
     } else if (packet_count > 0) {
       unreleased_size_ += entry.size;
       ring_.push_back(std::move(entry));
