@@ -29,7 +29,7 @@ struct StoragePolicy {
 
 // What a sniffer knows that helps to choose the encoder of a fragment, or to encode it.
 struct FragmentOrigin {
-  bool is_live = false;    // False for the output of a replay.
+  bool is_live = false;  // False for the output of a replay.
   std::vector<RtpRoute> rtp_routes;
   // For a fragment without RTP, the other nodes that own a media address of its leg.
   std::vector<std::string> media_nodes;
