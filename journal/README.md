@@ -10,7 +10,7 @@ Each file records one design decision: the problem, the options with their numbe
 | Signaling and links | [Which records of a Call-ID and From tag are one call](call-instances.md); [The end of a call that no node remembers](calls-without-state.md); [Finding the node that has a Call-ID](directory.md); [A HEP sender is on time or in an outage](hep-outages.md); [Which evidence links two legs](link-evidence.md); [Linking legs by their media](media-links.md); [Evidence for links and relay commands](signaling-evidence.md); [The capacity of one proxy](proxy-capacity.md); [Signaling tracker](signaling-tracker.md); [Moves of a SIP address](sip-address-moves.md); [Audit against specifications and real equipment](specification-audit.md); [Decrypting SIP over TLS](tls-decryption.md); [Transfers that no single node sees](transfers.md); [Captures that lack packets and report no loss](unreported-losses.md) |
 | Media attribution | [Address ownership](address-ownership.md); [Attribution by elimination](attribution-by-elimination.md); [Evidence on contested ports](contested-ports.md); [Scope of a failure](failure-scope.md); [Calls with identical RTP](identical-rtp.md); [Late evidence](late-evidence.md); [Media that awaits a node for hours](long-partitions.md); [Media attribution](media-attribution.md); [Withheld packets](withheld-packets.md) |
 | Storage | [Audits by digest](audit-digests.md); [The block codec](block-codec.md); [Block format 3](block-format-3.md); [The carrier mix, and what the block codec should do with it](carrier-mix.md); [Moving each payload once](data-path.md); [Derived payloads](derived-payloads.md); [Mirroring against erasure coding](erasure-coding.md); [The models of block format 2](g711-models.md); [Local parity groups](local-parity-groups.md); [Separate retention for payloads, RTP headers and signaling](media-retention.md); [Encoding on the relay's mirror](mirror-encoder.md); [Segments in an object store](object-store.md); [The size of a segment whose writer failed](segment-recovery.md); [Several disks per node](storage-servers.md) |
-| Index, seals and deletion | [Call records and rollups](call-records.md); [Deletion and keep with late records](deletion-and-keep.md); [Other nodes keep a deletion log](deletion-log.md); [Each replica chooses its own witnesses](fixed-witnesses.md); [The index at a node's full size](index-at-size.md); [Ordering coverage behind records](index-coverage.md); [Bytes per call in the index](index-bytes.md); [Copying the index to an empty disk](index-copy.md); [How an index replica stores a call](index-storage.md); [A deletion refuses a kept call](keep-and-delete.md); [Monotonic lookups](monotonic-lookups.md); [Possible gaps](possible-gaps.md); [Sealing after compaction, not before](seal-after-compaction.md); [The index keeps 64 shards](shard-count.md); [Sealing and availability across shard moves](shard-moves.md); [When a restarted replica may count](stale-replicas.md); [Unconfirmed seals](unconfirmed-seals.md); [Erasure of withheld packets](withheld-erasure.md) |
+| Index, seals and deletion | [Call records and rollups](call-records.md); [Deletion and keep with late records](deletion-and-keep.md); [Other nodes keep a deletion log](deletion-log.md); [A lookup seals a clean end](early-seals.md); [Each replica chooses its own witnesses](fixed-witnesses.md); [The index at a node's full size](index-at-size.md); [Ordering coverage behind records](index-coverage.md); [Bytes per call in the index](index-bytes.md); [Copying the index to an empty disk](index-copy.md); [How an index replica stores a call](index-storage.md); [A deletion refuses a kept call](keep-and-delete.md); [Monotonic lookups](monotonic-lookups.md); [Possible gaps](possible-gaps.md); [Sealing after compaction, not before](seal-after-compaction.md); [The index keeps 64 shards](shard-count.md); [Sealing and availability across shard moves](shard-moves.md); [When a restarted replica may count](stale-replicas.md); [Unconfirmed seals](unconfirmed-seals.md); [Erasure of withheld packets](withheld-erasure.md) |
 | Cluster and operations | [One timeline, applied at capture](cluster-time.md); [Time by majority, and retention by elapsed time](cluster-time-majority.md); [Installation and operating procedures](deployment.md); [Enrolment and renewal](enrolment.md); [Requests and control bytes per node, from 100 to 1,000 nodes](fleet-requests.md); [Maintenance and status in a fleet](maintenance.md); [Recording rules](recording-rules.md); [Cost per node from 20 to 1,000 nodes](scaling.md); [Single sign-on](single-sign-on.md); [Running across data centres](sites.md); [Holds and erasure by number](subscriber-actions.md); [RPC transport: gRPC or a plain TLS stream](transport.md) |
 | Dumps, findings and search | [Connections to the API](api-connections.md); [Merging observations in causal order](causal-merge.md); [Why fetches were slow on 400 machines](download-size.md); [AMR, further SRTP forms, T.38 and tunnel interfaces](fax-and-mobile-media.md); [The fetch path](fetch-path.md); [Findings from stream statistics](findings.md); [Searching for any form of a number](number-search.md); [Search by a peer's own attempts](peer-search.md); [Quality in windows](quality-windows.md); [Memory and I/O in split](split-io.md) |
 | Measurements | [Baseline](baseline.md); [CPU of per-call and fixed work](control-plane-cpu.md); [What the correctness fixes cost](cost-of-the-fixes.md); [CPU per observation](cpu-per-observation.md); [The figures of release 0.3.0](figures-of-0.3.0.md); [Figures of release 0.4.0](figures-of-0.4.0.md); [The test on 400 machines](fleet-test.md); [CPU of the index, and the fixed cost of a node](index-cpu.md); [The cost of the capture log](log-cost.md); [CPU of the store role](store-cpu.md); [Where the time goes on 400 machines](where-the-time-goes.md) |
