@@ -78,6 +78,8 @@ The shorter interval, the checkpoint ratio, and the hash lookups of filters and 
 
 ## What stands in the way
 
+- **The default ring,** by reasoning. Batches wait for the mirror behind a checkpoint, and keep their ring space for up to 250 ms or until the ring is three quarters full. At 15,000
+  calls that leaves 100 ms for any stall.
 - **Work per call on the capture thread.** On the loaded machine, 20,000 calls at a fiftieth of the packet rate took 0.34 to 0.48 cores, in a flat profile: evaluating ranges 13%, `refresh_legs` 9%,
   peer updates 8%, planning the cut 8%. Shedding starts at 0.76. On the idle machine, the capture and cut threads together took 0.35 at 10,000 calls, so the stalls below probably come first.
 - **Polls start from the event loop,** which took up to 100 ms of CPU time between two polls for the fragments of 20,000 calls. Planning a cut took up to 210 ms.
