@@ -42,8 +42,12 @@ From `callcap-simulate SCENARIO SEED --early-seals`, in simulated time. Every ot
 None had a violation. The limit counts from the BYE, so a sender that outlasts its call makes it miss. How many of the misses have that cause was not counted. The last column
 counts changes, of which a call can have several.
 
+On 400 machines, 78% of 383 calls ended cleanly, and `fetch --wait` had their files after 6.2 s at p50, 8.0 s at p90 and 18 s at p99. That misses the target of 5 s. One command
+exited with 1. The time of a lookup that does not wait, and the extra disk, have not been measured on a live cluster.
+
 ## What remains
 
+- The time on 400 machines has not been divided into its steps, so the next items are read from the code.
 - A call that nobody requests keeps a `sealed_at` of 43 s, and a search lists a call as not yet sealed until its final seal.
 - If the silence ends just after a cut, the call's last packets wait for that slice's encoding, at 3.5 to 4.4 s after its end. That sets the worst case of a waiting client.
 - A copy reads the node's whole log of the slice. Requests get 10% of the capture thread, and are refused beyond that, and while a slice is being cut.
