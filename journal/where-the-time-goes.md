@@ -62,3 +62,51 @@ because several sealers can seal one call at once. In the rehearsal, two generat
 ## Second table
 
 **Questions.** What did the speed work change at this size? Does an early seal arrive within 5 s when a call's nodes are separate machines? Which share of the calls that pass no destroyed machine is affected?
+
+9d536967, seed 51002, by the same method. The hosts took 135 cores from these machines, against 62 in the first run, so differences in waiting are not the code's alone. Each table is one run.
+
+| Job | First run | This run | Limit |
+|---|---|---|---|
+| Capture and store 18.9 M observations/s, without the hook | 43.2 cores | 42.4 cores: relays 22.0, gateways 10.2, proxies 3.0, index 7.2 | 7.7 cores |
+| End of a slice to its publication | 6.2 s | 6.3 s | 2.2 s |
+| Hang-up to the file, with `fetch --wait` | 47.2 s; p99 52.7 s, by the seals | 6.2 s; p90 8.0 s; p99 18 s, for the 299 of 383 calls that ended with a BYE. 48 s for rejected and cancelled calls | 2.2 s |
+| Typical fetch; p99 | 50 ms; 149 ms | 76 ms; 237 ms, beside the waiting clients | 11 ms |
+| Bytes sent; written, per wire byte | 0.67; 1.03 | 0.63; 0.93 | |
+| Disk bytes per wire byte: chunks with real 111+9 stripes; index | 0.1526; 0.0059 | 0.1523; 0.0028 | 0.140 in all |
+
+| Phase, in seconds after the slice's end | Half of the machines | 90% | Last | Long tail |
+|---|--:|--:|--:|--:|
+| The encoder has all fragments | 4.0 to 4.3 | 4.2 to 4.3 | 6.3 to 6.5 or later | 2.0 or more |
+| It has built all blocks | 4.3 to 4.6 | 4.7 to 5.2 | 6.4 to 6.5 or later | 1.1 or more |
+| The sniffer's coverage is on the index | 6.1 to 6.7 | 7.2 to 7.8 | 7.6 to 8.3 | 0.3 to 0.7 |
+| The same with 2% of the machines destroyed | 6.7 to 7.2 | 7.4 to 7.7 | 8.2 to 9.2 | 0.8 to 1.5 |
+
+The method folds the first two phases at 6.5 s, so a later end is counted for the next slice.
+
+| Fetch, in ms | Total | Lookup | Then the audit entry | Then the first blocks | Rest |
+|---|--:|--:|--:|--:|--:|
+| Typical | 76 | 27 | 27 | 8 | 13 |
+| Slowest 1% | 295 | 147 | 89 | 13 | 46 |
+| Slowest 1% across the destructions (p99 371, none of 4,082 failed) | 539 | 264 | 186 | 34 | 56 |
+
+| Share of each second, median machine | Relay | Gateway | Proxy | Index |
+|---|--:|--:|--:|--:|
+| Computing, outside the kernel | 5.2% | 5.3% | 8.9% | 48% |
+| In the kernel | 2.2% | 2.3% | 3.0% | 8.1% |
+| Runnable, waiting for a core | 7.4% | 6.4% | 8.9% | 23% |
+| Disk busy, beside the above | 6.7% | 6.9% | 7.0% | 11% |
+| Idle, waiting for a timer or a peer | 85% | 86% | 79% | 20% |
+
+**Why the last were last.** The six last to publish were again gateways, and the hosts took 0.3 to 2.2 cores from each. Five of the six last to build blocks had lost 0.7 to 2.2 cores too. 447 fragments per second came after their block, against 119.
+
+**Checks.** No call was shed and no packet dropped. All 3,000 sampled calls that ended before 200 s were exact. Of 1,200 calls that ended during the destructions, and 600 of the destroyed relay, none had a foreign packet or a silent loss.
+The check of the 1,200 still failed: seven calls had packets out of causal order, in the examples on two relays whose generators ran 2.4 and 1.2 s late, and one had a gateway's `200 OK` 100 ms early. The first run had such a call too, and I did not find the cause.
+None of 933 calls that passed no destroyed machine had a gap, but 41 of them were sealed after 51 s, which `bench.blast_radius` counts as affected. The sealers counted 19 seals after 60 s, the latest after 146 s; no sampled call took over 58.4 s.
+One of the 383 waiting commands exited with 1, and its message was not kept.
+
+## What stands in the way
+
+- **CPU is 5.5 times its limit, and the speed work gained 2% here.** The sniffers saved 2.0 cores, and the index's new row coder and early seals spent 1.2. The 68,000 requests/s are unchanged. The next gain is one message per peer and batch.
+- **A fetch waits at the index.** Lookup and audit entry are 54 of 76 ms, at a round trip of 2 ms. An index node computes for 0.57 s of each second, and for 1.08 s with one of twelve down. Sealing and lookups need separate threads, or fewer evaluations per call.
+- **An early seal takes 6.2 s where its rule needs 2.2 s.** That equals the time to publish a slice, so a waiting lookup may gain little on separate machines. Its steps were not timed.
+- **1,000 nodes with 150,000 calls were not run.** With its generators that needs over 2,000 cores.
