@@ -106,7 +106,7 @@ One of the 383 waiting commands exited with 1, and its message was not kept.
 
 ## What stands in the way
 
-- **CPU is 5.5 times its limit, and the speed work gained 2% here.** The sniffers saved 2.0 cores, and the index's new row coder and early seals spent 1.2. The 68,000 requests/s are unchanged. The next gain is one message per peer and batch.
+- **CPU is 5.5 times its limit, and the speed work gained 2% here.** The sniffers saved 2.0 cores, and the index spent 1.2 more, probably on its new row coder. The 68,000 requests/s are unchanged. The next gain is one message per peer and batch.
 - **A fetch waits at the index.** Lookup and audit entry are 54 of 76 ms, at a round trip of 2 ms. An index node computes for 0.57 s of each second, and for 1.08 s with one of twelve down. Sealing and lookups need separate threads, or fewer evaluations per call.
 - **An early seal takes 6.2 s where its rule needs 2.2 s.** That equals the time to publish a slice, so a waiting lookup may gain little on separate machines. Its steps were not timed.
 - **1,000 nodes with 150,000 calls were not run.** With its generators that needs over 2,000 cores.
