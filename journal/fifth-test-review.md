@@ -27,3 +27,5 @@ By a model that wrote none of these changes. The verdicts are model-labelled, an
 | `BusyRelayEncodesItsCalls` | The reverse assertion, for a reversed design |
 | `RefusesDownloadsAboveTheLimit...` and its neighbor use a client without retries | Equal |
 | `SilentWitnessTest`, `FailureScopeTest`, `LateRecordTest`, `test_carrier_recordings.py`, `contains_text_on_disk` | Stricter. The first completes repair 5 for other sites |
+| a41ee62b: `DamagedChunkGivesDataLossAndNeverOtherValues` spares the first 6 bytes | **Weaker** than a few commits earlier. A chunk's new header, with its last minute and seal count, is outside its digest, so only the table's block checksum protects it. The decoded values are still verified |
+| c0d841b0: the page test also waits for the final seal; 7aea8dda: `test_early_seal.py` first sends another call | Accepted. The first compares the same texts. The second avoids the first seconds of a sniffer, in which a call gets only the final seal |
