@@ -92,3 +92,15 @@ def test_only_a_later_packet_changes_the_file(cluster, early_files, tmp_path, ca
     manifest = get_manifest(cluster, call_id)
     assert manifest["packet_count"] == len(list_frames(call_id)) + later_packet_count
     assert manifest["sealed_at"] < manifest["final_sealed_at"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_call_record_has_the_revision_of_an_early_seal(cluster, early_files):
+    cluster.run_client("fetch", "fetched", "--wait", "-o", "/dev/null")
+
+    def list_revisions():
+        records = map(json.loads, cluster.run_client("export").stdout.splitlines())
+        return [record["revision"] for record in records if record["call_ids"] == ["fetched"]]
+
+    wait_until(list_revisions, "the call is exported")
+    assert list_revisions() == [get_manifest(cluster, "fetched")["revision"]]

@@ -30,7 +30,8 @@ def check_records(records: list[Any], manifests: dict[str, Any], deleted_call_id
     for call_id, manifest in manifests.items():
         if not (record := records_by_id.pop(call_id, None)):
             report.add_violation(kind, f"no record of {call_id} from {manifest['from']}")
-        elif record["revision"] != manifest["revision"]:
+        elif record["revision"] != manifest["revision"] and all(
+                gap["reason"] != "not_recorded" for gap in manifest["gaps"]):
             report.add_violation(f"{kind}_revision", f"{call_id} from {manifest['from']}")
         if wrong_fields := [name for name in MANIFEST_FIELDS if record and record[name] != manifest[name]]:
             report.add_violation(kind, f"{call_id} from {manifest['from']} has other {wrong_fields}")
@@ -92,8 +93,8 @@ def check_complete_intervals(evidence: Evidence, answer: Exchange, calls: list[C
             minimums.update(keys)
     actual = Counter(key[:2] for key in count_reported_attempts(evidence, statistics).elements())
     incomplete = {interval for item in statistics["incomplete"] for interval in range(
-        get_interval(evidence, parse_time(item["start"]) + 1),
-        get_interval(evidence, parse_time(item["end"]) - 1) + 1)}
+        get_interval(evidence, parse_time(item["start"]) + 0.001),
+        get_interval(evidence, parse_time(item["end"]) - 0.001) + 1)}
     for key in maximums | actual:
         if key[0] not in incomplete:
             report.counts["complete_statistics_rows"] += minimums[key] > 0
