@@ -3,7 +3,8 @@
 PYTHON := /usr/bin/python3
 CORE_COUNT := $(shell nproc)
 # A test with a live cluster needs up to two cores, and mostly waits for calls to be sealed.
-LIVE_JOB_COUNT := $(shell echo $$(( $(CORE_COUNT) < 32 ? ($(CORE_COUNT) + 1) / 2 : 16 )))
+# At most 16 clusters can be up, and two tests have five between them.
+LIVE_JOB_COUNT := $(shell echo $$(( $(CORE_COUNT) < 26 ? ($(CORE_COUNT) + 1) / 2 : 13 )))
 CTEST := scripts/run-as-root ctest --output-on-failure --parallel $(CORE_COUNT) --test-dir
 PYTEST_INTEGRATION := scripts/run-as-root $(PYTHON) -m pytest tests/integration --dist loadfile --durations 20
 # The other modules' unit tests have one thread. A live cluster runs their code under ThreadSanitizer.

@@ -16,6 +16,7 @@
 #include "base/hash.h"
 #include "dump/dump_writer.h"
 #include "findings/findings.h"
+#include "manifest/early_seal.h"
 #include "manifest/manifest_json.h"
 #include "manifest/media_expiry.h"
 #include "protocol/pasted_text.h"
@@ -210,10 +211,9 @@ ApiResult handle_call_request(const ApiRequest& request, CallHandler handler) {
     RETURN_IF_ERROR(request.write_audit_entry("show", manifest.id()));
     return report_not_yet_sealed(request.http, std::move(manifest), backend.node.clock.get_time());
   }
-  // A provisional dump has another comment than the sealed dump of the same packets, and so has an early one.
-  std::string prefix = manifest.state() == pb::Manifest::NOT_YET_SEALED ? "provisional " : "";
-  if (manifest.complete_until() != 0) prefix = format_time(manifest.complete_until());
-  manifest.set_revision(make_dump_revision(prefix + manifest.revision()));
+  // A provisional dump has another comment than the sealed dump of the same packets.
+  const std::string prefix = manifest.state() == pb::Manifest::NOT_YET_SEALED ? "provisional " : "";
+  manifest.set_revision(make_dump_revision(prefix + format_full_revision(manifest)));
   // The record of a shed call holds its numbers, so it can be erased too.
   if (manifest.state() == pb::Manifest::NOT_CAPTURED && handler != delete_call) {
     RETURN_IF_ERROR(request.write_audit_entry("show", manifest.id()));

@@ -382,8 +382,8 @@ Timestamp find_new_seal_time(const Call& call, const EvaluatedCall& result, cons
 }
 
 void complete_evaluation(const RowSet& legs, Call& call, const CoverageSnapshot& coverage,
-                         ManifestScope scope, const RecordContext& context, RowValueCache& cache,
-                         google::protobuf::Arena& arena, EvaluatedCall& result) {
+                         const EarlySeals& early_seals, ManifestScope scope, const RecordContext& context,
+                         RowValueCache& cache, google::protobuf::Arena& arena, EvaluatedCall& result) {
   const CoverageTable& table = coverage.timelines.get_table(get_timeline(call));
   const Timestamp sealed_at = find_seal_time(call);
   const Timestamp new_seal_time = sealed_at == 0 ? find_new_seal_time(call, result, coverage, table) : 0;
@@ -417,6 +417,7 @@ void complete_evaluation(const RowSet& legs, Call& call, const CoverageSnapshot&
     result.is_seal_final = result.manifest.is_end_confirmed() ||
                            std::ranges::any_of(call.get_records(pb::Record::kSeal), is_final_seal);
   }
+  if (result.manifest.state() == pb::Manifest::SEALED) early_seals.describe_final_seal(call, result.manifest);
   if (result.is_final()) {
     const CallSummary summary = make_call_summary(result.manifest);
     result.search_entry = make_search_entry(result.manifest, summary);
@@ -431,7 +432,6 @@ void complete_evaluation(const RowSet& legs, Call& call, const CoverageSnapshot&
 void add_early_seal(const EarlySeals& seals, const Call& call, const CoverageSnapshot& coverage,
                     ManifestScope scope, EvaluatedCall& result) {
   pb::Manifest& manifest = result.manifest;
-  if (manifest.state() == pb::Manifest::SEALED) return seals.describe_final_seal(call, manifest);
   if (scope != ManifestScope::kPossibleGaps || manifest.state() != pb::Manifest::NOT_YET_SEALED) return;
   if (std::optional<pb::Record> seal = seals.add_early_revision(
           call, result.end, coverage.timelines.get_table(get_timeline(call)), coverage.time, manifest))
@@ -595,7 +595,7 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
       if (!evaluation.needs_coverage) result.has_void_seal = remove_void_seals(call, coverage);
       if (!evaluation.needs_coverage) result.end = evaluate_end(call, coverage, evaluation);
       if (!evaluation.needs_coverage)
-        complete_evaluation(legs, call, coverage, scope, context, cache, arena, result);
+        complete_evaluation(legs, call, coverage, early_seals, scope, context, cache, arena, result);
       if (!evaluation.needs_coverage && lists_possible_gaps)
         add_possible_gaps(legs, call, coverage, evaluation, result);
       if (!evaluation.needs_coverage && scope != ManifestScope::kFinalCalls &&

@@ -6,6 +6,7 @@
 #include "findings/stream_records.h"
 #include "index/peer_attempts.h"
 #include "index/row.h"
+#include "manifest/early_seal.h"
 #include "manifest/manifest_json.h"
 #include "records/conversions.h"
 
@@ -123,7 +124,7 @@ pb::CallRecord make_call_record(const pb::Manifest& manifest, const CallSummary&
                                 const Topology& topology) {
   pb::CallRecord record;
   record.set_is_shed(manifest.state() == pb::Manifest::NOT_CAPTURED);
-  record.set_revision(manifest.revision());
+  record.set_revision(format_full_revision(manifest));
   record.set_from_number(summary.from_number);
   record.set_to_number(summary.to_number);
   record.set_answered_at(manifest.legs(0).state().answered_at());

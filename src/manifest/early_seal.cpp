@@ -72,6 +72,10 @@ pb::CompletionRequest make_request(const Call& call, const CallEnd& end) {
 
 }  // namespace
 
+std::string format_full_revision(const pb::Manifest& manifest) {
+  return (manifest.complete_until() == 0 ? "" : format_time(manifest.complete_until())) + manifest.revision();
+}
+
 EarlySeals::EarlySeals(std::span<const pb::Record* const> records) {
   for (const pb::Record* record : records) {
     if (is_early_seal_input(record)) records_.emplace(from_proto(record->leg()), record);

@@ -9,6 +9,9 @@ inline bool is_early_seal_input(const pb::Record* record) {
   return record->has_completion() || record->has_early_seal();
 }
 
+// Returns the revision with complete_until, which the dump's comment has too.
+std::string format_full_revision(const pb::Manifest& manifest);
+
 // The records for which is_early_seal_input holds. They are in no Call, so they cannot affect a final seal.
 class EarlySeals {
  public:

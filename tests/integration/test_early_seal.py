@@ -94,7 +94,6 @@ def test_only_a_later_packet_changes_the_file(cluster, early_files, tmp_path, ca
     assert manifest["sealed_at"] < manifest["final_sealed_at"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 def test_call_record_has_the_revision_of_an_early_seal(cluster, early_files):
     cluster.run_client("fetch", "fetched", "--wait", "-o", "/dev/null")
 
