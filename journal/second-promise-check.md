@@ -1,6 +1,6 @@
 # Second independent check of the promises
 
-A model that wrote none of the product's code checked it twice: at c8427fe9 and later commits while fixes could still be made, and at 08925d01. It found nine faults, of which six are fixed and three are
+A model that wrote none of the product's code checked it twice: at c8427fe9 and later commits while fixes could still be made, and on the final code. It found ten faults, of which six are fixed and four are
 [known issues](../docs/known-issues.md). In no valid run did a dump have a foreign packet, or a packet that a rule excludes. The verdicts are model-labelled.
 
 ## Promises
@@ -19,24 +19,24 @@ The [first check](first-promise-check.md) has the promises about dumps, gaps, se
 | `sizing.md`, `object-store.md` | A failed disk or upload loses nothing. A moved call has the same bytes, and expires | Those of any dump, and `expired_call_returned` |
 | `api.md` | An early seal follows the end, has every packet before `complete_until`, lasts, and only gains packets | `invalid_early_seal`, `early_silent_loss`, `early_seal_revoked`, `dump_shrank` |
 
-`falsify.py` changed a record in 35 ways, and the checks named 33. One change was itself wrong, and the other repeated find 1.
+`falsify.py` changes a record in 39 ways. The checks named 33 in an early record, and the other six in one of 08925d01.
 
 ## Runs
 
 Each has 22 or 25 nodes in three sites and 5 or 6 calls/s, on a machine whose 32 cores other work kept busy. [Testing](../docs/development/testing.md#independent-audit) lists the features of a scenario.
 
-| | Before the last fixes | 08925d01 |
-|---|--:|--:|
-| Runs | 12 | 4 |
-| Scenarios and seeds | `features` 32, 33; `features_without_faults` 31 twice; drawn 101 to 103; site, index and cluster outages 202 to 204; two by hand | `features` 301; without faults 302; drawn 303; site outages 304 |
-| Calls; requests | 9,770; 238,250 | 3,325; 93,340 |
-| Faults, once per node | 217 | 69 |
-| Revisions compared; early seals | 10,357; 1,250 | 3,640; 799 |
-| Holds; erasures; followed records | 455; 454; 10,454 | 165; 164; 4,246 |
-| Kept calls read after the retention, with an object store | 273 | 0 |
-| Observations of calls without a lossy fault; missing | Includes a rollback | 5,200,503; 0 |
+| | Before the last fixes | 08925d01 | b6e45877 |
+|---|--:|--:|--:|
+| Runs | 12 | 5 | 2 |
+| Scenarios and seeds | `features` 32, 33; without faults 31 twice; drawn 101 to 103; site, index and cluster outages 202 to 204; two by hand | `features` 301; without faults 302; drawn 303; site and index outages 304, 305 | Without faults 306; `features` 307; both without rules |
+| Calls; requests | 9,770; 238,250 | 4,315; 126,156 | 1,345; 32,674 |
+| Faults, once per node | 217 | 90 | 14 |
+| Revisions compared; early seals | 10,357; 1,250 | 4,571; 913 | 1,367; 463 |
+| Holds; erasures; followed records | 455; 454; 10,454 | 210; 211; 5,332 | 67; 67; 1,339 |
+| Kept calls read after the retention, with an object store | 273 | 0 | 0 |
+| Observations of calls without a lossy fault; missing, inside gaps | Includes a rollback | 7,609,181; 0 | 2,174,562; 3 |
 
-At 08925d01, no fetch from a working node took 5 s, and no seal took 60 s, except with several failures.
+b6e45877 adds only the fix of find 9, and its runs show that. In the last two columns, no request to a working node took 5 s, and no seal 60 s, except with several failures or a lost site.
 
 ## Finds
 
@@ -51,12 +51,13 @@ At 08925d01, no fetch from a working node took 5 s, and no seal took 60 s, excep
 | 7 | A returning API node started all holds and erasures at once, and answered in 5 to 10 s for 20 s. It was first put down to the machine, until only `index1` was slow in a second run | Fixed |
 | 8 | Earlier disks on all index replicas lose holds, rules and unfinished erasures, although the manual said that no `keep` is undone | Known issue |
 | 9 | Find 1 again, for each call with an early seal and no later packet | Fixed after 08925d01 |
+| 10 | An outage of the proxy hides a call's setup, and the caller later repeats its BYE. That BYE becomes a second call with gaps, so the Call-ID answers `multiple_matches`, and an erasure leaves that part. Three calls on the final code | Known issue, without an expected failure |
 
 ## Other violations in the records
 
-- **At 08925d01, two calls were listed as two.** An outage hid the setup, and a BYE that was repeated seconds later became a second call with gaps. An erasure left such a part of two packets. Both are forms of known issues.
-- **Gaps keep their node's times,** while the merge moves packets. So in seven calls, up to 24 packets were just outside their gap. `api.md` now says so.
-- **The generator** was up to 1.1 s late in most earlier runs, which gave true `late_packets` findings, wrong timestamps, and losses that seemed to precede their fault.
+- **Four lookups answered `not_found`** just after two index nodes had been down, and named the `index_lag` of the call's proxy, as the manual says. The calls were found later.
+- **Gaps keep their node's times,** while the merge moves packets. So in eight calls, up to 24 packets were just outside their gap. Three of those were examined. `api.md` now says so.
+- **The generator** was up to 1.2 s late in most runs, which gave true `late_packets` findings, wrong timestamps, and losses that seemed to precede their fault.
 - **The overload run is not counted.** Its generator was up to 14 s late on ports that are reused after 0.4 s, so its foreign and missing packets prove nothing. Only find 6 comes from it.
 - **The rollback of all index disks,** which the guarantees exclude, shrank dumps and undid seals as in the first check.
 - **Slow answers** in earlier runs came from find 7, the saturated machine, or the proxy in front of Ceph. They were not all diagnosed.
