@@ -13,7 +13,7 @@ Each file records one design decision: the problem, the options with their numbe
 | Index, seals and deletion | [Call records and rollups](call-records.md); [Deletion and keep with late records](deletion-and-keep.md); [Other nodes keep a deletion log](deletion-log.md); [A lookup seals a clean end](early-seals.md); [Each replica chooses its own witnesses](fixed-witnesses.md); [The index at a node's full size](index-at-size.md); [Ordering coverage behind records](index-coverage.md); [Bytes per call in the index](index-bytes.md); [Copying the index to an empty disk](index-copy.md); [How an index replica stores a call](index-storage.md); [A deletion refuses a kept call](keep-and-delete.md); [Monotonic lookups](monotonic-lookups.md); [Possible gaps](possible-gaps.md); [Sealing after compaction, not before](seal-after-compaction.md); [The index keeps 64 shards](shard-count.md); [Sealing and availability across shard moves](shard-moves.md); [When a restarted replica may count](stale-replicas.md); [Unconfirmed seals](unconfirmed-seals.md); [Erasure of withheld packets](withheld-erasure.md) |
 | Cluster and operations | [One timeline, applied at capture](cluster-time.md); [Time by majority, and retention by elapsed time](cluster-time-majority.md); [Installation and operating procedures](deployment.md); [Enrolment and renewal](enrolment.md); [Requests and control bytes per node, from 100 to 1,000 nodes](fleet-requests.md); [Maintenance and status in a fleet](maintenance.md); [Recording rules](recording-rules.md); [Cost per node from 20 to 1,000 nodes](scaling.md); [Single sign-on](single-sign-on.md); [Running across data centres](sites.md); [Holds and erasure by number](subscriber-actions.md); [RPC transport: gRPC or a plain TLS stream](transport.md) |
 | Dumps, findings and search | [Connections to the API](api-connections.md); [Merging observations in causal order](causal-merge.md); [Why fetches were slow on 400 machines](download-size.md); [AMR, further SRTP forms, T.38 and tunnel interfaces](fax-and-mobile-media.md); [The fetch path](fetch-path.md); [Findings from stream statistics](findings.md); [Searching for any form of a number](number-search.md); [Search by a peer's own attempts](peer-search.md); [Quality in windows](quality-windows.md); [Memory and I/O in split](split-io.md) |
-| Measurements | [Baseline](baseline.md); [CPU of per-call and fixed work](control-plane-cpu.md); [What the correctness fixes cost](cost-of-the-fixes.md); [CPU per observation](cpu-per-observation.md); [The figures of release 0.3.0](figures-of-0.3.0.md); [Figures of release 0.4.0](figures-of-0.4.0.md); [The test on 400 machines](fleet-test.md); [CPU of the index, and the fixed cost of a node](index-cpu.md); [The cost of the capture log](log-cost.md); [CPU of the store role](store-cpu.md); [Where the time goes on 400 machines](where-the-time-goes.md) |
+| Measurements | [Baseline](baseline.md); [CPU of per-call and fixed work](control-plane-cpu.md); [What the correctness fixes cost](cost-of-the-fixes.md); [CPU per observation](cpu-per-observation.md); [The figures of release 0.3.0](figures-of-0.3.0.md); [Figures of release 0.4.0](figures-of-0.4.0.md); [The test on 400 machines](fleet-test.md); [CPU of the index, and the fixed cost of a node](index-cpu.md); [The cost of the capture log](log-cost.md); [CPU of the store role](store-cpu.md); [Final checks of release 0.5.0](final-checks.md); [Where the time goes on 400 machines](where-the-time-goes.md) |
 | Tests and reviews | [Independent audit](audit.md); [A judge with real software](carrier-test.md); [Fifth review of changed tests and checkers](fifth-test-review.md); [First independent check of the promises](first-promise-check.md); [A deployment and a ticket from the manual alone](new-user.md); [Fourth review of changed tests and checkers](fourth-test-review.md); [Testing in the layout that a carrier deploys](least-privilege-layout.md); [Live faults](live-faults.md); [The length of the manual](manual.md); [Exceptions to the promises](promise-exceptions.md); [Review of relaxed checks](relaxed-checks.md); [Reviews of the releases](release-review.md); [Checks repeated on f9ceb89](repeated-checks.md); [Second independent check of the promises](second-promise-check.md); [Second review of changed tests and checkers](second-test-review.md); [What the simulation found](simulation.md); [The order of the test stages](test-stages.md); [Third review of changed tests and checkers](third-test-review.md); [Traffic generator and checker](traffic-generator.md) |
 
 ## Bugs by cause
