@@ -57,7 +57,10 @@ MessageResult MediaContext::handle_message(const TransportMessage& message) {
     if (!type || payload_types_.size() >= kMaxPayloadTypeCount) continue;
     const std::string codec = text::make_lower_case(normalize_codec(text::take_until(value, '/')));
     payload_types_.emplace(*type, codec);
+    if (*type >= event_formats_.event_types.size()) continue;
+    if (codec == "red") event_formats_.redundancy_types.set(*type);
     if (codec != "telephone-event") continue;
+    event_formats_.event_types.set(*type);
     const uint32_t rate =
         text::parse_number<uint32_t>(value.substr(0, value.find_first_not_of("0123456789"))).value_or(0);
     event_clock_rates_[*type] = event_clock_rates_[*type].value_or(rate) == rate ? rate : 0;

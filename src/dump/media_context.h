@@ -6,6 +6,7 @@
 #include "dump/packet_merger.h"
 #include "dump/packet_view.h"
 #include "dump/unauthenticated_srtp.h"
+#include "protocol/digit_decoders.h"
 #include "protocol/message_extractor.h"
 #include "protocol/srtp.h"
 
@@ -26,6 +27,8 @@ class MediaContext : private MessageSink {
   bool has_payload_type(uint8_t payload_type, const std::string& lower_case_codec) const {
     return payload_types_.contains({payload_type, lower_case_codec});
   }
+  // Of all SDP of the call. It has no audio types.
+  const EventFormats& get_event_formats() const { return event_formats_; }
   // Returns 0 unless all SDP of the call gives one clock rate to the events with `payload_type`.
   uint32_t get_event_clock_rate(uint8_t payload_type) const {
     return event_clock_rates_[payload_type].value_or(0);
@@ -60,6 +63,7 @@ class MediaContext : private MessageSink {
   MessageObserver observer_;
   std::map<std::pair<std::string, CaptureInterface>, MessageExtractor> extractors_;
   std::set<std::pair<uint8_t, std::string>> payload_types_;
+  EventFormats event_formats_;
   std::array<std::optional<uint32_t>, 256> event_clock_rates_;  // By payload type.
   std::vector<SrtpCipher> ciphers_;
   UnauthenticatedSrtp unauthenticated_srtp_;
