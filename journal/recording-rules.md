@@ -27,7 +27,7 @@ cut off could not have published anyway.
 - **Silence is not consent.** Relay control lets a relay attribute a call of which no proxy has told it. While an exclusion exists, the call's first SIP node therefore confirms each call. The flag travels in items that are mostly sent anyway.
   [Every later node confirms its responses too](bugs/later-hop-escapes-rule.md).
 - **The record of a fragment lists all its packets.** The API removes the excluded ones, as it does for expired payloads. Sealing, findings and the choice among a track's copies therefore do not change.
-- **DTMF state is not in a checkpoint,** apart from the start of a command. A restart thus counts as a pause.
+- **DTMF state is not in a checkpoint,** apart from the start of a command. A restart thus counts as a pause. [That has since changed](recording-evidence.md).
 
 ## Cost
 

@@ -16,6 +16,6 @@ and a node for each other node that a `Via`, `Record-Route` or `Contact` header 
 
 **Cost.** While a rule excludes something, a call that is set up through a node whose sniffer is down has only headers, with a `not_recorded` gap.
 
-**Remains.** A node that is cut off after the answer can transfer the call to an excluded peer, or continue it unchanged. The other nodes capture the same in both cases, and store the audio.
+A transfer after the answer [was fixed later](transfer-by-silent-node.md).
 
 **Tests.** `RecordingRuleTest` and `IndirectHopTest`.

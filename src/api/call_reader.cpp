@@ -6,6 +6,7 @@
 #include "codec/block.h"
 #include "dump/reduced_fragment.h"
 #include "dump/track_selector.h"
+#include "manifest/media_expiry.h"
 
 namespace callcap {
 namespace {
@@ -67,10 +68,15 @@ Task<StatusOr<Fragments>> decode_slice(EventLoop& loop, std::shared_ptr<const pb
                                        std::vector<Future<StatusOr<SharedBytes>>> blocks) {
   Fragments fragments;
   Status read_status;
+  const ReducedFragments reduced(*slice);
   for (size_t index = 0; const auto& [id, location] : list_blocks(*slice)) {
     StatusOr<Fragments> block = co_await decode_fragments(loop, blocks[index++], location.content());
     read_status.Update(block.status());
-    if (block.ok()) std::ranges::move(*block, std::back_inserter(fragments));
+    if (!block.ok()) continue;
+    // A reduced block can hold a fragment that its node has since stored with its payloads.
+    for (Fragment& fragment : *block) {
+      if (reduced.get_content(fragment) >= location.content()) fragments.push_back(std::move(fragment));
+    }
   }
   if (!read_status.ok() && (fragments.empty() || !TrackSelector(*slice).select_tracks(fragments).ok())) {
     co_return read_status;

@@ -158,7 +158,7 @@ void add_omitted_media_header(HttpResponse& response, const pb::Manifest& manife
 }
 
 Status remove_expired_audio(pb::Manifest& manifest) {
-  if (list_reduced_slices(manifest).empty()) return absl::OkStatus();
+  if (ReducedFragments(manifest).is_empty()) return absl::OkStatus();
   remove_media_tracks(manifest, pb::BlockLocation::RTP_HEADERS);
   for (const pb::Record& record : manifest.fragments()) {
     if (std::ranges::any_of(record.fragment().track_keys(), [](uint32_t key) { return key % 2 == 0; }))
@@ -205,7 +205,7 @@ ApiResult download_dump(const ApiRequest& request, pb::Manifest manifest) {
   if (includes_related) marks.emplace_back("related");
   if (options.is_provisional) marks.emplace_back("provisional");
   const std::string mark = absl::StrJoin(marks, ".");
-  if (includes_related) options.label = merge_related_calls(related, manifest);
+  if (includes_related) merge_related_calls(related, manifest, options);
   for (const pb::Manifest& call : related.manifests)
     RETURN_IF_ERROR(request.write_audit_entry("fetch_related", call.id()));
   HttpResponse response =

@@ -112,20 +112,21 @@ StatusOr<RelatedCalls> look_up_related_calls(ApiBackend& backend, const pb::Mani
   return related;
 }
 
-std::string merge_related_calls(const RelatedCalls& related, pb::Manifest& manifest) {
-  std::string label =
+void merge_related_calls(const RelatedCalls& related, pb::Manifest& manifest, DumpOptions& options) {
+  ReducedFragments& reduced_fragments = options.reduced_fragments.emplace(manifest);
+  std::string& label = options.label =
       "With related calls: this file is not the dump of one call. It lists the gaps of all.\n";
   for (const pb::Manifest& call : related.manifests) {
     label += fmt::format("Related call: {}\n", make_printable(call.id()));
     for (const pb::ManifestLeg& leg : call.legs())
       label += fmt::format("Related leg: {}\n", make_printable(leg.state().call_id()));
+    reduced_fragments.add_call(call);
     manifest.mutable_fragments()->MergeFrom(call.fragments());
     manifest.mutable_gaps()->MergeFrom(call.gaps());
     manifest.mutable_media_path()->MergeFrom(call.media_path());
   }
   for (const std::string& omission : related.omissions)
     label += fmt::format("Omitted related call: {}\n", make_printable(omission));
-  return label;
 }
 
 HttpResponse report_unsealed_related_call(const pb::Manifest& unsealed) {

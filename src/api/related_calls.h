@@ -1,6 +1,7 @@
 #pragma once
 
 #include "api/handlers.h"
+#include "dump/dump_writer.h"
 
 // Finds the calls in a manifest's `related_calls`, and puts their packets in one file with its own.
 namespace callcap {
@@ -24,8 +25,9 @@ struct RelatedCalls {
 
 StatusOr<RelatedCalls> look_up_related_calls(ApiBackend& backend, const pb::Manifest& manifest);
 
-// Adds the fragments, gaps and media hops of `related` to `manifest`. Returns the lines that label the file.
-std::string merge_related_calls(const RelatedCalls& related, pb::Manifest& manifest);
+// Adds the fragments, gaps and media hops of `related` to `manifest`, and sets the label and the reduced
+// fragments of `options`.
+void merge_related_calls(const RelatedCalls& related, pb::Manifest& manifest, DumpOptions& options);
 
 HttpResponse report_unsealed_related_call(const pb::Manifest& unsealed);
 

@@ -25,12 +25,18 @@ struct RecordingSelector {
   uint64_t key = 0;
   Timestamp time = 0;
   Timestamp stale_since = 0;  // That of the SelectorFilter on the node that saw it.
+  bool is_uncertain = false;  // The command may be of another call, so it can pause but not resume.
 
+  bool is_command() const { return kind == Kind::kCommand; }
   bool is_same_fact(const RecordingSelector& other) const {
-    return kind == other.kind && key == other.key && value == other.value;
+    return kind == other.kind && key == other.key && value == other.value &&
+           is_uncertain == other.is_uncertain;
   }
-  void serialize(auto& archive) { archive(kind, value, key, time, stale_since); }
+  void serialize(auto& archive) { archive(kind, value, key, time, stale_since, is_uncertain); }
 };
+
+// The key of a command that ends every pause, because another call has started with the same LegId.
+inline constexpr uint64_t kCallStartKey = 1;
 
 // A selector and the rules that can match it have a common key.
 uint64_t make_number_key(std::string_view normalized_number);
@@ -51,11 +57,12 @@ struct SelectorFilter {
   std::vector<uint64_t> command_keys;     // Sorted. Of the headers that pause or resume.
   std::vector<std::string> dtmf_commands;
   bool has_header_rules = false;
-  bool has_exclusions = false;  // A rule can leave something out.
+  bool has_exclusions = false;  // A rule can leave something out, or sets a retention.
   // If not 0, the node may lack the changes after this time, so every fact may match.
   Timestamp stale_since = 0;
 
   bool needs_confirmation() const { return has_exclusions || stale_since != 0; }
+  bool has_commands() const { return !command_keys.empty() || !dtmf_commands.empty(); }
   bool may_match(const RecordingSelector& selector) const;
   void serialize(auto& archive) {
     archive(keys, peer_bit_counts, command_keys, dtmf_commands, has_header_rules, has_exclusions,
@@ -63,16 +70,33 @@ struct SelectorFilter {
   }
 };
 
+// The packets in `times` carry a digit that was first sent at `start`.
+struct DigitPackets {
+  Timestamp start = 0;
+  TimeRange times;
+};
+
+// What a node can have missed of the commands of one transport.
+struct CommandCoverage {
+  Timestamp known_until = kMaxTimestamp;  // Later commands may yet be reported.
+  std::vector<TimeRange> losses;          // Those in these times never will be.
+};
+
 // What an engine knew of a fragment's call when it emitted the fragment.
 struct RecordingEvidence {
   std::vector<RecordingSelector> selectors;
   // The node at which the call entered the cluster has contributed its selectors.
   bool is_confirmed = false;
-  // The time of the earliest response whose sender has not contributed the selectors of its own INVITEs.
+  // From this time on, the call can have an INVITE whose node has not contributed its selectors.
   Timestamp selectors_known_until = kMaxTimestamp;
   bool is_encrypted = false;                  // Its DTMF events are unreadable.
   TimeRange call_start = {0, kMaxTimestamp};  // Bounds of the start.
-  Timestamp commands_known_until = 0;
+  CommandCoverage sip_commands;
+  CommandCoverage rtp_commands;
+  std::vector<DigitPackets> digit_packets;
+  // Some evidence is missing but can still arrive. The engine keeps the fragment, and will emit it again.
+  bool is_provisional = false;
+  std::shared_ptr<const RecordingEvidence> previous;  // That of the first emission, if this is the second.
 };
 
 // Finds sequences in a stream of DTMF digits. `digits` is its state, which is only ever the start of one of

@@ -52,7 +52,7 @@ class BridgeSearch {
  public:
   BridgeSearch(const EngineState& state, const CopyDetector& copies) : state_(state), copies_(copies) {}
 
-  std::vector<MediaBridge> find_bridges() {
+  std::vector<MediaBridge> find_bridges(bool includes_one_way) {
     list_streams();
     for (const Stream* output : outputs_) match_output(*output);
     absl::flat_hash_map<Flow, size_t> partner_counts;
@@ -66,6 +66,7 @@ class BridgeSearch {
       if (const std::optional<MediaBridge> bridge = make_bridge(forward, backward->second, has_one_partner))
         bridges.push_back(*bridge);
     }
+    if (includes_one_way) add_one_way_bridges(bridges);
     return bridges;
   }
 
@@ -191,6 +192,33 @@ class BridgeSearch {
     return holder;
   }
 
+  // Returns the call of the only binding that the SIP on this node has for `flow`, or null.
+  const CallReference* find_flow_holder(const Flow& flow) const {
+    const CallReference* holder = nullptr;
+    for (const MediaBinding* binding : state_.bindings.find_bindings(flow.first)) {
+      if (!binding->sender.empty() || binding->range.end != kMaxTimestamp) continue;
+      if (holder && !holder->is_same_call(binding->call)) return nullptr;
+      holder = &binding->call;
+    }
+    return holder;
+  }
+
+  void add_one_way_bridges(std::vector<MediaBridge>& bridges) const {
+    absl::flat_hash_map<Flow, size_t> output_counts;
+    for (const auto& [flows, copy] : matches_) ++output_counts[flows.first];
+    for (const auto& [flows, copy] : matches_) {
+      const bool is_copy = copy.facts.has_random_ssrc || copy.facts.has_random_timestamp ||
+                           (copy.facts.has_payloads && find_varying_packet(*copy.input));
+      if (!is_copy) continue;
+      const CallReference* sender = find_port_holder(*copy.input);
+      const CallReference* receiver = find_flow_holder(flows.second);
+      if (sender && receiver && !sender->is_same_call(*receiver))
+        bridges.push_back({.legs = {sender->leg, receiver->leg},
+                           .is_one_way = true,
+                           .has_further_copies = output_counts[flows.first] > 1});
+    }
+  }
+
   std::optional<MediaBridge> make_bridge(const Copy& forward, const Copy& backward, bool has_one_partner) {
     const Stream& first = *forward.input;
     const Stream& second = *backward.input;
@@ -228,8 +256,9 @@ bool is_bridge_search_due(const EngineState& state) {
   return state.now / kTickInterval % interval == 0;
 }
 
-std::vector<MediaBridge> find_media_bridges(const EngineState& state, const CopyDetector& copies) {
-  return BridgeSearch(state, copies).find_bridges();
+std::vector<MediaBridge> find_media_bridges(const EngineState& state, const CopyDetector& copies,
+                                            bool includes_one_way) {
+  return BridgeSearch(state, copies).find_bridges(includes_one_way);
 }
 
 }  // namespace callcap

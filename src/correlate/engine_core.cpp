@@ -122,7 +122,8 @@ void EngineCore::claim_addresses() {
 
 void EngineCore::report_media_bridges() {
   if (!tracker_->has_parentless_legs() || !is_bridge_search_due(state_)) return;
-  for (const MediaBridge& bridge : find_media_bridges(state_, recorder_.get_copy_detector()))
+  for (const MediaBridge& bridge : find_media_bridges(state_, recorder_.get_copy_detector(),
+                                                      tracker_->get_selector_filter().has_exclusions))
     tracker_->add_media_bridge(bridge);
   drain_tracker();
 }
@@ -327,6 +328,19 @@ bool EngineCore::log_discard(const StreamKey& key) {
   return add_endpoint(key.destination) && (key.direction == Direction::kIngress || add_endpoint(key.source));
 }
 
+void EngineCore::update_recording_evidence() {
+  const SelectorFilter& filter = tracker_->get_selector_filter();
+  digits_.set_enabled(filter.has_commands());
+  if (const TimeRange loss = digits_.assign_digits(*tracker_); !loss.is_empty())
+    members_.get_local_coverage().media_losses.add_range(loss);
+  drain_tracker();
+  if (filter.has_exclusions) members_.request_watermarks();
+  // The copies yield to the packets that are not yet emitted.
+  const size_t half_limit = state_.options.memory_limit / 2;
+  waiting_fragments_.release_fragments(
+      *tracker_, std::min(half_limit / 2, half_limit - std::min(half_limit, get_buffered_byte_count())));
+}
+
 void EngineCore::drain_tracker() {
   TrackerOutput& output = tracker_->get_output();
   const auto drain_items = [](auto& items, const auto& consume_item) {
@@ -345,6 +359,7 @@ void EngineCore::drain_tracker() {
       ++state_.statistics.local_binding_count;
     }
     tcp_media_.store_binding(binding);
+    digits_.add_payload_types(binding.rtp_maps);
     attributor_.add_binding(make_media_binding(std::move(binding)));
   });
   drain_items(output.media_datagrams, [&](const MediaDatagram& datagram) { add_datagram(datagram); });
@@ -354,9 +369,13 @@ void EngineCore::drain_tracker() {
   });
   drain_items(output.records,
               [&](pb::Record& record) { state_.output.records.push_back(std::move(record)); });
+  drain_items(output.member_nodes, [&](const std::string& node) { members_.expect_node(node); });
   drain_items(output.omissions, [&](const TimeRange& range) { watermarks_.add_omission(range); });
   drain_items(output.losses, [&](pb::Loss& loss) {
-    if (loss.address_owner().empty()) state_.coverage.add_local_signaling_loss(from_proto(loss.range()));
+    if (loss.address_owner().empty()) {
+      state_.coverage.add_local_signaling_loss(from_proto(loss.range()));
+      members_.get_local_coverage().signaling_losses.add_range(from_proto(loss.range()));
+    }
     state_.output.losses.push_back(std::move(loss));
   });
 }
@@ -365,12 +384,9 @@ void EngineCore::drain_cutter() {
   SlicingOutput output = cutter_.take_output();
   std::ranges::move(output.records, std::back_inserter(state_.output.records));
   for (EmittedFragment& fragment : output.fragments) {
-    fragment.origin.recording = tracker_->get_recording_evidence(
-        from_proto(fragment.record.leg()),
-        get_slice_start(fragment.get_fact().slice()) + fragment.get_fact().first_packet_offset(),
-        [this](const std::string& node) { return state_.coverage.get_source_watermark(node); });
     if (!state_.options.store_fragment && fragment.origin.rtp_routes.empty())
       fragment.origin.media_nodes = tracker_->list_media_nodes(from_proto(fragment.record.leg()));
+    waiting_fragments_.add_fragment(fragment, *tracker_);
   }
   std::ranges::move(output.fragments, std::back_inserter(state_.output.fragments));
   state_.statistics.discarded_packet_count += output.discarded_packet_count;
@@ -419,6 +435,7 @@ void EngineCore::add_peer_update(const pb::PeerUpdate& update) {
     state_.late_evidence_time = state_.now;
   state_.coverage.add_update(update);
   watermarks_.add_peer_update(update);
+  members_.add_peer_update(update);
   for (const std::string& item : update.signaling()) tracker_->add_peer_item(update.sender(), item);
   report_trailing_streams(state_, update);
   addresses_.add_peer_update(update);
@@ -445,6 +462,8 @@ void EngineCore::add_capture_loss(const CaptureLoss& loss) {
   *reported.mutable_range() = to_proto(loss.range);
   reported.set_reason(get_gap_reason_name(get_loss_reason(loss.scope)));
   reported.set_affects_signaling(loss.scope != CaptureLoss::Scope::kMedia);
+  NodeCoverage& local = members_.get_local_coverage();
+  (reported.affects_signaling() ? local.signaling_losses : local.media_losses).add_range(loss.range);
   if (!reported.affects_signaling()) {
     state_.coverage.add_local_media_loss(loss.range);
     return filters_.add_unmatched_loss(loss.range);
@@ -469,7 +488,9 @@ void EngineCore::advance_time(Timestamp time) {
   if (get_slice(time) != get_slice(state_.now)) log_.append_time_advance(time);
   if (state_.now == 0) {
     // Other nodes may hold bindings from an earlier engine of this node, whose ends they will never receive.
-    state_.coverage.add_local_signaling_loss({0, std::max(time, state_.options.state_start)});
+    const TimeRange earlier_times = {0, std::max(time, state_.options.state_start)};
+    state_.coverage.add_local_signaling_loss(earlier_times);
+    members_.get_local_coverage().signaling_losses.add_range(earlier_times);
     run_tick(time - time % kTickInterval);
   }
   const Timestamp idle_limit = state_.now + kMaxIdleTickTime;
@@ -488,8 +509,10 @@ void EngineCore::run_tick(Timestamp time) {
   refresh_legs();
   apply_signaling_losses();
   tracker_->advance_time(time);
-  if (const TimeRange range = tracker_->take_undecrypted_range(); !range.is_empty())
+  if (const TimeRange range = tracker_->take_undecrypted_range(); !range.is_empty()) {
     state_.coverage.add_local_signaling_loss(range);
+    members_.get_local_coverage().decryption_losses.add_range(range);
+  }
   drain_tracker();
   if (time % kSecond == 0) claim_addresses();
   report_media_bridges();
@@ -497,6 +520,7 @@ void EngineCore::run_tick(Timestamp time) {
   state_.coverage.advance_time(time, tracker_->get_hep_coverage());
   recorder_.expire_recent_packets();
   attributor_.evaluate_ranges();
+  update_recording_evidence();
   filters_.report_exposures(time - kAttributionDelay);
   if (time % kSliceDuration == kAttributionDelay) {
     const TimeRange slice = get_slice_range(get_slice(time) - 1);
@@ -574,6 +598,8 @@ void EngineCore::finish_input() {
   tracker_->finish_input();
   drain_tracker();
   attributor_.finalize_ranges();
+  digits_.assign_digits(*tracker_);
+  drain_tracker();
   const Timestamp unreported_start = get_slice_start(get_slice(state_.now - kAttributionDelay));
   filters_.add_open_offers({unreported_start, state_.now + 1});
   filters_.report_exposures(kMaxTimestamp);
@@ -583,6 +609,7 @@ void EngineCore::finish_input() {
   finish_slice(next_slice);
   cutter_.cut_all_slices(state_.now);
   drain_cutter();
+  waiting_fragments_.release_fragments(*tracker_, /*byte_limit=*/0);
   check_conservation(next_slice);
   sweeper_.remove_all_streams();
   recorder_.restore_state({});
@@ -590,6 +617,9 @@ void EngineCore::finish_input() {
 }
 
 EngineOutput EngineCore::take_output() {
+  if (tracker_->get_selector_filter().has_exclusions) {
+    for (auto& [node, update] : state_.peer_updates) members_.write_losses(update);
+  }
   watermarks_.flush_updates();
   drain_cutter();
   const Timestamp reported_until =
@@ -603,11 +633,11 @@ EngineOutput EngineCore::take_output() {
 std::optional<CallTail> EngineCore::copy_call_tail(std::span<const LegId> legs) {
   const TimeRange range = {complete_until_, state_.now + 1};
   if (filters_.may_report_gap(range) || shared_addresses_.may_report_loss(range)) return std::nullopt;
-  // A recording rule examines each packet once, in the order of the slices.
+  // The rules examine only the fragments of a cut.
+  const auto find_coverage = std::bind_front(&MemberCoverage::find_coverage, &members_);
   const auto is_clean = [&](const LegId& leg) {
     return tracker_->has_clean_end(leg) && !tracker_->has_unpublished_leg(leg.call_id_hash) &&
-           !tracker_->get_recording_evidence(leg, range.start,
-                                             [](const std::string&) { return Timestamp{0}; });
+           !waiting_fragments_.has_leg(leg) && !tracker_->get_recording_evidence(leg, range, find_coverage);
   };
   if (!std::ranges::all_of(legs, is_clean)) return std::nullopt;
   const std::optional<std::vector<StreamId>> streams = list_silent_streams(state_, legs, range.start);

@@ -6,9 +6,11 @@
 #include "correlate/attributor.h"
 #include "correlate/matched_byte_counter.h"
 #include "correlate/media_recorder.h"
+#include "correlate/member_coverage.h"
 #include "correlate/shared_address_monitor.h"
 #include "correlate/stream_owner_table.h"
 #include "correlate/tcp_media_table.h"
+#include "correlate/waiting_fragments.h"
 #include "correlate/watermark_sender.h"
 #include "fragment/archive.h"
 #include "signaling/tracker.h"
@@ -52,7 +54,7 @@ class EngineCore {
   void serialize(auto& archive) {
     archive(state_, addresses_, future_signaling_losses_, filters_, reporter_, discards_, attributor_,
             cutter_, watermarks_, tcp_media_, shared_addresses_, last_heuristic_time_, downtime_end_,
-            tunnel_signatures_, recorder_);
+            tunnel_signatures_, recorder_, digits_, members_);
   }
 
   EngineOptions& get_options() { return state_.options; }
@@ -94,6 +96,7 @@ class EngineCore {
   // Notes the endpoints of a packet that admit_media drops. Returns false if this tick has had too many.
   bool log_discard(const StreamKey& key);
   void apply_signaling_losses();
+  void update_recording_evidence();
   void drain_tracker();
   void drain_cutter();
   void add_outcome(PacketOutcome outcome) { ledger_.add_outcome(get_slice(state_.now), outcome); }
@@ -114,7 +117,8 @@ class EngineCore {
   BufferPool pool_;
   LogEncoder log_{pool_};
   Bytes control_body_;
-  MediaRecorder recorder_{state_, log_};
+  DigitMonitor digits_{state_};
+  MediaRecorder recorder_{state_, log_, digits_};
   FilterManager filters_{state_};
   StreamReporter reporter_{state_};
   DiscardHistory discards_;
@@ -125,6 +129,8 @@ class EngineCore {
   SliceCutter cutter_;
   MatchedByteCounter matched_bytes_{state_, filters_};
   WatermarkSender watermarks_{state_};
+  MemberCoverage members_{state_};
+  WaitingFragments waiting_fragments_{state_, members_};
   SharedAddressMonitor shared_addresses_{state_};
   std::map<log_format::TrackDefinition, uint32_t> signaling_tracks_;  // In the log of the current slice.
   std::optional<CaptureLoss> overload_loss_;

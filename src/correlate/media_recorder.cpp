@@ -287,6 +287,8 @@ void MediaRecorder::start_rtp_track(Stream& stream, const Observation& observati
   const ByteView payload = observation.frame.subspan(stream.header_size);
   follow_sequence(stream, fields.prefix);
   stream.has_codec_payload |= payload.size() > kMaxKeepAlivePayloadSize;
+  if (digits_.may_have_event(get_payload_type(fields.prefix), payload.size())) [[unlikely]]
+    digits_.add_packet(stream, observation.frame.last(kRtpFixedHeaderSize + payload.size()));
   const Fingerprint fingerprint =
       Fingerprint::from_packet(fields.prefix, load_be32(payload.data() - 4), payload);
   const CopyDetector::Packet* original = find_original(stream, fingerprint);
@@ -307,6 +309,8 @@ void MediaRecorder::analyze_packet(Stream& stream, const Observation& observatio
     follow_sequence(stream, prefix);
     stream.has_codec_payload |=
         frame.payload.size() + observation.truncated_size > kRtpFixedHeaderSize + kMaxKeepAlivePayloadSize;
+    if (digits_.may_have_event(get_payload_type(prefix), frame.payload.size() - kRtpFixedHeaderSize))
+      digits_.add_packet(stream, frame.payload);
     fingerprint =
         Fingerprint::from_packet(prefix, stream.key.ssrc, frame.payload.subspan(kRtpFixedHeaderSize));
   } else if (stream.key.kind == StreamKind::kIcmp) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "correlate/copy_detector.h"
+#include "correlate/digit_monitor.h"
 #include "correlate/engine_state.h"
 #include "correlate/media_frame.h"
 
@@ -13,7 +14,8 @@ class MediaRecorder {
   static constexpr size_t kMaxBlockSize = 32;
 
   // The arguments must outlive the recorder.
-  MediaRecorder(EngineState& state, LogEncoder& log) : state_(state), log_(log) {}
+  MediaRecorder(EngineState& state, LogEncoder& log, DigitMonitor& digits)
+      : state_(state), log_(log), digits_(digits) {}
 
   // Writes the probable stream slot of each of at most kMaxBlockSize observations, and prefetches the
   // streams. The slots are valid until the next tick or change of StreamTable::get_cache_version.
@@ -72,6 +74,7 @@ class MediaRecorder {
 
   EngineState& state_;
   LogEncoder& log_;
+  DigitMonitor& digits_;
   CopyDetector copies_;
   Timestamp slice_start_ = 0;
   size_t slice_range_count_ = 0;

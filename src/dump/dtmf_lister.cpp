@@ -91,9 +91,9 @@ void DtmfLister::add_packet(const MergedPacket& packet) {
   for (const DecodedDigit& digit : rtp_decoders_[channel_id].decode_packet(packet.time, *rtp, formats)) {
     const uint32_t ticks_per_millisecond =
         get_ticks_per_millisecond(context_.get_event_clock_rate(digit.payload_type), hop->codec());
-    add_event(
-        {packet.time, hop->direction(), "rtp", digit.digit, digit.duration / ticks_per_millisecond, channel_id},
-        digit.id);
+    add_event({packet.time, hop->direction(), "rtp", digit.digit, digit.duration / ticks_per_millisecond,
+               channel_id},
+              digit.id);
   }
 }
 

@@ -30,9 +30,9 @@ class DtmfLister {
   };
 
   struct Channel {
-    size_t next_index = 0;   // In events_. A channel normally carries its events in their original order.
-    Timestamp copy_end = 0;  // Of its latest event, if that is a copy.
-    std::set<size_t> indexes;           // In events_, of all that it carried.
+    size_t next_index = 0;     // In events_. A channel normally carries its events in their original order.
+    Timestamp copy_end = 0;    // Of its latest event, if that is a copy.
+    std::set<size_t> indexes;  // In events_, of all that it carried.
     std::set<uint64_t> input_channels;  // Those whose events it is known to pass on.
   };
 
@@ -52,7 +52,7 @@ class DtmfLister {
   std::vector<Event> events_;
   std::map<uint64_t, Channel> channels_;
   std::map<std::pair<uint64_t, uint64_t>, size_t> event_indexes_;  // By channel and event_id.
-  std::map<uint64_t, RtpDigitDecoder> rtp_decoders_;  // By channel, as is `info_decoders_`.
+  std::map<uint64_t, RtpDigitDecoder> rtp_decoders_;               // By channel, as is `info_decoders_`.
   std::map<uint64_t, InfoDigitDecoder> info_decoders_;
   bool is_truncated_ = false;
 };

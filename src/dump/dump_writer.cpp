@@ -15,7 +15,6 @@
 #include "dump/peer_filter.h"
 #include "dump/printable_text.h"
 #include "dump/transmission_matcher.h"
-#include "manifest/media_expiry.h"
 #include "protocol/derived_packet.h"
 #include "records/conversions.h"
 
@@ -174,7 +173,8 @@ class DumpWriter::Implementation {
  public:
   Implementation(const pb::Manifest& manifest, DumpOptions options, Sink sink)
       : options_(options),
-        reduced_slices_(list_reduced_slices(manifest)),
+        reduced_fragments_(options.reduced_fragments ? *options.reduced_fragments
+                                                     : ReducedFragments(manifest)),
         sink_(std::move(sink)),
         encoder_(options.format == DumpOptions::Format::kPcap
                      ? make_pcap_encoder(output_)
@@ -219,7 +219,8 @@ class DumpWriter::Implementation {
 
   void filter_packet(MergedPacket packet, bool deduplicates) {
     if (peer_filter_ && !peer_filter_->matches_packet(packet)) return;
-    if (options_.omits_payload || reduced_slices_.contains(packet.fragment.slice))
+    if (options_.omits_payload ||
+        reduced_fragments_.get_content(packet.fragment) != pb::BlockLocation::COMPLETE)
       packet.omitted_size = get_media_payload_size(packet.fragment, packet.track, packet.record);
     if (packet.node_index >= reported_offsets_.size()) reported_offsets_.resize(packet.node_index + 1);
     if (deduplicates && duplicates_.is_duplicate(packet)) return;
@@ -275,7 +276,7 @@ class DumpWriter::Implementation {
   }
 
   DumpOptions options_;
-  const std::map<int64_t, pb::BlockLocation::Content> reduced_slices_;
+  const ReducedFragments reduced_fragments_;
   Sink sink_;
   Status sink_status_;
   DumpBuffer output_;

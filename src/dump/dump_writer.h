@@ -6,6 +6,7 @@
 
 #include "base/ip_prefix.h"
 #include "fragment/fragment.h"
+#include "manifest/media_expiry.h"
 #include "proto/manifest.pb.h"
 
 namespace callcap {
@@ -28,6 +29,8 @@ struct DumpOptions {
   bool is_provisional = false;
   bool is_withheld = false;  // The manifest's fragments are withheld packets, and the file states that.
   std::string label;         // Whole lines, which begin the section comment.
+  // For a manifest with the fragments of several calls, each of which has its own limits.
+  std::optional<ReducedFragments> reduced_fragments;
 };
 
 // Merges a call's fragments into one capture file in causal order, with memory bounded by a few slices. The

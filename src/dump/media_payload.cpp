@@ -12,8 +12,12 @@ size_t get_kept_payload_size(const DecodedPacket& packet) {
   // Other STUN methods can carry media.
   const bool is_binding =
       protocol == MediaProtocol::kStun && (load_be16(packet.payload.data()) & ~0x110) == 1;
-  if (protocol == MediaProtocol::kRtcp || is_binding) return packet.payload.size();
-  return protocol == MediaProtocol::kRtp ? kRtpFixedHeaderSize : 0;
+  // RTP with a marker bit and a payload type from 64 to 95 looks like RTCP, but has no length in its header.
+  const bool is_rtcp = protocol == MediaProtocol::kRtcp && 4 + 4 * size_t{load_be16(&packet.payload[2])} <=
+                                                               packet.payload.size() + packet.missing_size;
+  if (is_rtcp || is_binding) return packet.payload.size();
+  const bool is_rtp = protocol == MediaProtocol::kRtp || protocol == MediaProtocol::kRtcp;
+  return is_rtp ? std::min(kRtpFixedHeaderSize, packet.payload.size()) : 0;
 }
 
 size_t get_kept_frame_size(uint16_t link_type, ByteView frame) {

@@ -4,7 +4,6 @@
 
 #include "base/hash.h"
 #include "findings/stream_records.h"
-#include "fragment/fragment.h"
 #include "manifest/gap_list.h"
 #include "records/conversions.h"
 #include "records/gap_reason.h"
@@ -13,6 +12,11 @@ namespace callcap {
 namespace {
 
 using Content = pb::BlockLocation::Content;
+
+bool is_reduced_by_doubt(const pb::FragmentRecord& fragment) {
+  return fragment.not_recorded().cause() == pb::NotRecorded::DOUBT &&
+         fragment.not_recorded().content() == fragment.location().content();
+}
 
 std::string describe_omission(const pb::NotRecorded& note) {
   const char* omitted = note.content() == pb::BlockLocation::SIGNALING ? "media packets" : "media payloads";
@@ -35,12 +39,12 @@ std::pair<GapReason, std::string> describe_reduction(Content content, const pb::
 
 // Removes the packets that a complete block has without their payloads, and returns their gaps.
 std::vector<pb::ManifestGap> omit_unrecorded_packets(pb::Manifest& manifest) {
-  const std::map<int64_t, Content> slices = list_reduced_slices(manifest);
+  const ReducedFragments reduced(manifest);
   std::map<std::pair<std::string, std::string>, RangeSet> ranges;  // By node and message.
   for (pb::Record& record : *manifest.mutable_fragments()) {
     pb::FragmentRecord& fragment = *record.mutable_fragment();
     const pb::NotRecorded& note = fragment.not_recorded();
-    const bool is_reduced = slices.contains(fragment.slice());
+    const bool is_reduced = reduced.get_content(record) != pb::BlockLocation::COMPLETE;
     if (!fragment.has_not_recorded() || (is_reduced && note.cause() != pb::NotRecorded::PAUSE)) continue;
     for (const pb::TimeRange& range : note.ranges())
       ranges[{record.node(), describe_omission(note)}].add_range(from_proto(range));
@@ -62,24 +66,28 @@ std::vector<pb::ManifestGap> omit_unrecorded_packets(pb::Manifest& manifest) {
 
 // Records do not tell which tracks with an odd key hold media, so every node of a reduced slice gets a gap.
 std::vector<pb::ManifestGap> list_expiry_gaps(const pb::Manifest& manifest) {
-  const std::map<int64_t, Content> slices = list_reduced_slices(manifest);
+  const ReducedFragments reduced(manifest);
   std::vector<pb::ManifestGap> gaps;
   std::map<int64_t, const pb::NotRecorded*> notes;
   for (const pb::Record& record : manifest.fragments()) {
     const pb::FragmentRecord& fragment = record.fragment();
-    if (const auto slice = slices.find(fragment.slice());
-        slice != slices.end() && slice->second == fragment.not_recorded().content())
-      notes[slice->first] = &fragment.not_recorded();
+    const Content content = fragment.not_recorded().content();
+    if (content != pb::BlockLocation::COMPLETE && content == reduced.get_content(record) &&
+        (!is_reduced_by_doubt(fragment) || !notes.contains(fragment.slice())))
+      notes[fragment.slice()] = &fragment.not_recorded();
   }
   std::map<std::pair<std::string_view, std::string>, size_t> gap_indexes;  // By node and message.
   for (const pb::Record& record : manifest.fragments()) {
     const pb::FragmentRecord& fragment = record.fragment();
-    const auto slice = slices.find(fragment.slice());
-    if (slice == slices.end()) {
-      gap_indexes.clear();
+    const Content content = reduced.get_content(record);
+    if (content == pb::BlockLocation::COMPLETE) {
+      std::erase_if(gap_indexes, [&](const auto& entry) {
+        return entry.first.first == record.node() &&
+               gaps[entry.second].range().end() <= get_slice_start(fragment.slice());
+      });
       continue;
     }
-    const auto [reason, message] = describe_reduction(slice->second, notes[slice->first]);
+    const auto [reason, message] = describe_reduction(content, notes[fragment.slice()]);
     const auto [entry, is_new] = gap_indexes.try_emplace({record.node(), message}, gaps.size());
     if (is_new) {
       pb::ManifestGap& gap = gaps.emplace_back();
@@ -111,23 +119,49 @@ void skip_expired_blocks(pb::Manifest& manifest, const std::function<Timestamp(D
   }
 }
 
-std::map<int64_t, Content> list_reduced_slices(const pb::Manifest& manifest) {
+void ReducedFragments::add_call(const pb::Manifest& manifest) {
   std::map<int64_t, Content> slices;
   for (const pb::Record& record : manifest.fragments()) {
-    const Content content = record.fragment().location().content();
+    const pb::FragmentRecord& fragment = record.fragment();
+    if (fragment.location().content() == pb::BlockLocation::COMPLETE || is_reduced_by_doubt(fragment) ||
+        fragment.has_withheld_stream())
+      continue;
+    slices[fragment.slice()] = std::max(slices[fragment.slice()], fragment.location().content());
+  }
+  for (const pb::Record& record : manifest.fragments()) {
+    Content content = record.fragment().location().content();
+    if (const auto slice = slices.find(record.fragment().slice()); slice != slices.end())
+      content = std::max(content, slice->second);
     if (content == pb::BlockLocation::COMPLETE) continue;
-    Content& least_content = slices[record.fragment().slice()];
+    Content& least_content = contents_[make_key(record)];
     least_content = std::max(least_content, content);
   }
-  return slices;
+}
+
+ReducedFragments::Key ReducedFragments::make_key(const pb::Record& record) {
+  const pb::FragmentRecord& fragment = record.fragment();
+  return {fragment.slice(), record.node(),
+          from_proto(fragment.has_withheld_stream() ? fragment.withheld_stream() : record.leg()),
+          fragment.incarnation()};
+}
+
+Content ReducedFragments::find_content(const Key& key) const {
+  const auto entry = contents_.find(key);
+  return entry == contents_.end() ? pb::BlockLocation::COMPLETE : entry->second;
+}
+
+Content ReducedFragments::get_content(const pb::Record& record) const {
+  return is_empty() ? pb::BlockLocation::COMPLETE : find_content(make_key(record));
+}
+
+Content ReducedFragments::get_content(const Fragment& fragment) const {
+  return is_empty() ? pb::BlockLocation::COMPLETE
+                    : find_content({fragment.slice, fragment.node, fragment.leg, fragment.incarnation});
 }
 
 void remove_media_tracks(pb::Manifest& manifest, Content content) {
-  const std::map<int64_t, Content> slices = list_reduced_slices(manifest);
-  const auto is_reduced = [&](const pb::Record& record) {
-    const auto slice = slices.find(record.fragment().slice());
-    return slice != slices.end() && slice->second >= content;
-  };
+  const ReducedFragments reduced(manifest);
+  const auto is_reduced = [&](const pb::Record& record) { return reduced.get_content(record) >= content; };
   const uint64_t removed_count = count_media_packets(manifest, is_reduced);
   manifest.set_packet_count(manifest.packet_count() - std::min(manifest.packet_count(), removed_count));
   for (pb::Record& record : *manifest.mutable_fragments()) {

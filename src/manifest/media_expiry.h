@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/time.h"
+#include "fragment/fragment.h"
 #include "proto/manifest.pb.h"
 
 // What remains of a call whose payloads or media packets expire before its signaling.
@@ -13,11 +14,31 @@ namespace callcap {
 // since which a duration has elapsed.
 void skip_expired_blocks(pb::Manifest& manifest, const std::function<Timestamp(Duration)>& get_horizon);
 
-// Returns the slices that have an incomplete block, each with the least content of its blocks. That content
-// applies to the whole slice, because several of its blocks can hold one track.
-std::map<int64_t, pb::BlockLocation::Content> list_reduced_slices(const pb::Manifest& manifest);
+// The content to which the fragments of some calls are limited. That of an incomplete block applies to its
+// call's whole slice, unless its node did not know the call's rules.
+class ReducedFragments {
+ public:
+  using Content = pb::BlockLocation::Content;
 
-// Removes the media tracks of the slices that have `content` or less.
+  ReducedFragments() = default;
+  explicit ReducedFragments(const pb::Manifest& manifest) { add_call(manifest); }
+
+  void add_call(const pb::Manifest& manifest);
+  bool is_empty() const { return contents_.empty(); }
+  Content get_content(const pb::Record& record) const;
+  Content get_content(const Fragment& fragment) const;
+
+ private:
+  // The slice, node, leg and incarnation. Several blocks can hold the tracks of one key.
+  using Key = std::tuple<int64_t, std::string, LegId, uint64_t>;
+
+  static Key make_key(const pb::Record& record);
+  Content find_content(const Key& key) const;
+
+  std::map<Key, Content> contents_;
+};
+
+// Removes the media tracks of the fragments that have `content` or less.
 void remove_media_tracks(pb::Manifest& manifest, pb::BlockLocation::Content content);
 
 // Makes the tracks, packet count, gaps and revision describe the reduced slices, and what recording rules

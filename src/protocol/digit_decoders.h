@@ -10,12 +10,15 @@
 // The only decoders of DTMF digits, so that a recording rule acts on exactly the digits that a call lists.
 namespace callcap {
 
+// A relay or gateway passes a digit on within this time.
+inline constexpr Duration kMaxDigitDelay = 2 * kSecond;
+
 // One digit, as one packet or message carries it.
 struct DecodedDigit {
   char digit = 0;
-  uint32_t id = 0;      // Equal for all packets of the digit in one decoder.
-  bool is_new = false;  // This is its first packet.
-  Timestamp start = 0;  // The time of its first packet.
+  uint32_t id = 0;           // Equal for all packets of the digit in one decoder.
+  bool is_new = false;       // This is its first packet.
+  Timestamp start = 0;       // The time of its first packet.
   uint32_t duration = 0;     // So far. In RTP clock ticks for an event, and otherwise in milliseconds.
   uint8_t payload_type = 0;  // Of an event.
 };

@@ -8,12 +8,29 @@
 namespace callcap {
 namespace {
 
-// Returns true if the signaling had digits.
-bool mask_digits(Fragment& fragment) {
+bool contains_packet(const RangeSet& ranges, const Fragment& fragment, const PacketRecord& record) {
+  const Timestamp time = get_slice_start(fragment.slice) + record.time_offset;
+  return ranges.contains_range({time, time + 1});
+}
+
+// Returns true if the signaling had digits in `ranges`.
+bool mask_digits(Fragment& fragment, const RangeSet& ranges) {
+  if (std::ranges::none_of(fragment.tracks, &Track::is_signaling)) return false;
   KeyMasker masker(MaskedContent::kDigits);
   masker.exchange_slice({fragment});
-  SharedBytes payloads = masker.exchange_slice({}).front().payloads;
-  return !std::ranges::equal(std::exchange(fragment.payloads, payloads).get_view(), payloads.get_view());
+  const SharedBytes masked = masker.exchange_slice({}).front().payloads;
+  const ByteView original = fragment.payloads.get_view();
+  Bytes payloads(original.begin(), original.end());
+  for (const Track& track : fragment.tracks) {
+    for (const PacketRecord& record : track.packets) {
+      if (track.is_signaling && contains_packet(ranges, fragment, record))
+        std::ranges::copy(masked.get_view().subspan(record.payload_offset, record.payload_size),
+                          payloads.begin() + record.payload_offset);
+    }
+  }
+  if (std::ranges::equal(payloads, original)) return false;
+  fragment.payloads = SharedBytes(std::move(payloads));
+  return true;
 }
 
 void add_run_packet(pb::NotRecorded& note, uint32_t track_key, uint32_t index) {
@@ -32,9 +49,8 @@ void erase_media_payloads(Fragment& fragment, const RangeSet& ranges, pb::NotRec
   for (Track& track : fragment.tracks) {
     for (uint32_t index = 0; index < track.packets.size(); ++index) {
       PacketRecord& record = track.packets[index];
-      const Timestamp time = get_slice_start(fragment.slice) + record.time_offset;
       const uint32_t erased_size =
-          ranges.contains_range({time, time + 1}) ? get_media_payload_size(fragment, track, record) : 0;
+          contains_packet(ranges, fragment, record) ? get_media_payload_size(fragment, track, record) : 0;
       const ByteView payload =
           fragment.payloads.get_view().subspan(record.payload_offset, record.payload_size);
       record.payload_offset = payloads.size();
@@ -52,28 +68,30 @@ void erase_media_payloads(Fragment& fragment, const RangeSet& ranges, pb::NotRec
 
 }  // namespace
 
-void redact_fragment(EmittedFragment& emitted, Fragment fragment, const RecordingDecision& decision,
-                     const RangeSet& pauses, uint64_t pause_rule_id) {
+void redact_fragment(EmittedFragment& emitted, const RecordingDecision& decision) {
   pb::FragmentRecord& fact = emitted.get_fact();
-  const Timestamp slice_start = get_slice_start(fragment.slice);
-  const TimeRange range = {slice_start + fact.first_packet_offset(),
-                           slice_start + fact.last_packet_offset() + 1};
+  const TimeRange range = emitted.get_packet_times();
   const bool is_pause = decision.recording == pb::Rule::ALL;
   const RangeSet ranges =
-      is_pause ? pauses.get_intersection(get_slice_range(fragment.slice)) : RangeSet(range);
+      is_pause ? decision.pauses.get_intersection(get_slice_range(fact.slice())) : RangeSet(range);
   if (ranges.get_intersection(range).is_empty()) return;
+  StatusOr<Fragment> content = parse_fragment(emitted.content);
+  // The encoder refuses it too.
+  if (!content.ok()) return;
+  Fragment& fragment = *content;
 
   pb::NotRecorded note;
-  note.set_rule_id(is_pause ? pause_rule_id : decision.rule_id);
+  note.set_rule_id(is_pause ? decision.pause_rule_id : decision.rule_id);
   note.set_cause(is_pause                ? pb::NotRecorded::PAUSE
                  : decision.is_uncertain ? pb::NotRecorded::DOUBT
                                          : pb::NotRecorded::RULE);
   const bool has_media = !std::ranges::all_of(fragment.tracks, &Track::is_signaling);
-  if (!mask_digits(fragment) && !has_media) return;
+  if (!mask_digits(fragment, ranges) && !has_media) return;
   if (decision.recording == pb::Rule::SIGNALING)
     std::erase_if(fragment.tracks, [](const Track& track) { return track.key % 2 == 0; });
   erase_media_payloads(fragment, ranges, note);
-  if (!is_pause && has_media) {
+  // A reader tells the two emissions of a fragment apart by the content of their blocks.
+  if (!is_pause && (has_media || (decision.is_provisional && decision.is_uncertain))) {
     note.clear_runs();
     emitted.origin.policy.content = decision.recording;
     note.set_content(static_cast<pb::BlockLocation::Content>(decision.recording));

@@ -9,67 +9,57 @@ namespace {
 Timestamp get_selection_time(const RecordingEvidence& evidence) {
   Timestamp time = evidence.call_start.end;
   for (const RecordingSelector& selector : evidence.selectors) {
-    if (selector.kind != RecordingSelector::Kind::kCommand) time = std::max(time, selector.time);
+    if (!selector.is_command()) time = std::max(time, selector.time);
   }
   return time;
 }
 
+// Returns nothing if the first emission of `fragment` is stored with all that the rules allow.
+std::optional<RecordingDecision> decide_fragment(const RuleSet& rules, Duration default_retention,
+                                                 const EmittedFragment& fragment) {
+  const RecordingEvidence& evidence = *fragment.origin.recording;
+  RecordingDecision decision =
+      rules.decide_recording(evidence, fragment.get_packet_times(), default_retention);
+  if (!evidence.previous) return decision;
+  const RecordingDecision first =
+      rules.decide_recording(*evidence.previous, fragment.get_packet_times(), default_retention);
+  if (decision.recording != pb::Rule::ALL ||
+      (first.recording == pb::Rule::ALL && first.payload_retention == decision.payload_retention))
+    return std::nullopt;
+  return decision;
+}
+
+// Thread-safe.
+void apply_decision(const std::optional<RecordingDecision>& decision, EmittedFragment& fragment) {
+  if (!decision) {
+    fragment = {};
+    return;
+  }
+  // The encoder cannot derive the payloads of a past slice from another node's.
+  if (fragment.origin.recording->previous) fragment.origin.is_live = false;
+  fragment.origin.policy.payload_retention = decision->payload_retention;
+  redact_fragment(fragment, *decision);
+}
+
 }  // namespace
 
-void RecordingFilter::add_batch(uint64_t sequence, Timestamp time) {
-  if (std::exchange(last_sequence_, sequence) != sequence - 1) known_since_ = time;
+void apply_rules(const RuleSet& rules, Duration default_retention, EmittedFragment& fragment) {
+  apply_decision(decide_fragment(rules, default_retention, fragment), fragment);
 }
 
 Task<> RecordingFilter::apply_rules(std::vector<EmittedFragment>& fragments) {
-  const uint64_t turn = started_count_++;
-  const Timestamp known_since = known_since_;
-  co_await turn_changed_.wait_until([&] { return finished_count_ == turn; });
   Timestamp time = 0;
   for (const EmittedFragment& fragment : fragments)
     time = std::max(time, get_selection_time(*fragment.origin.recording));
   const RuleSet& rules = *co_await rules_.wait_for_rules(time);
-  std::vector<RecordingDecision> decisions;
+  std::vector<std::optional<RecordingDecision>> decisions;
   decisions.reserve(fragments.size());
-  for (EmittedFragment& fragment : fragments) {
-    const pb::FragmentRecord& fact = fragment.get_fact();
-    const Timestamp start = get_slice_start(fact.slice());
-    decisions.push_back(
-        rules.decide_recording(*fragment.origin.recording, {start, start + fact.last_packet_offset()}));
-    fragment.origin.policy.payload_retention = decisions.back().payload_retention;
-  }
-  co_await run_in_worker(loop_, WorkerPool::kCompute,
-                         [&] { redact_fragments(fragments, decisions, known_since); });
-  ++finished_count_;
-  turn_changed_.notify_all();
-}
-
-void RecordingFilter::redact_fragments(std::vector<EmittedFragment>& fragments,
-                                       const std::vector<RecordingDecision>& decisions,
-                                       Timestamp known_since) {
-  std::map<size_t, Fragment> contents;  // By index in `fragments`.
-  for (size_t index = 0; index < fragments.size(); ++index) {
-    if (decisions[index].recording == pb::Rule::ALL && decisions[index].pausable_rules.empty()) continue;
-    StatusOr<Fragment> content = parse_fragment(fragments[index].content);
-    // The encoder refuses it too.
-    if (!content.ok()) continue;
-    for (const pb::Rule& rule : decisions[index].pausable_rules)
-      pauses_.add_fragment(rule, fragments[index], *content, known_since);
-    contents.emplace(index, *std::move(content));
-  }
-  for (auto& [index, content] : contents) {
-    RangeSet pauses;
-    uint64_t pause_rule_id = 0;
-    for (const pb::Rule& rule : decisions[index].pausable_rules) {
-      const RangeSet ranges = pauses_.get_pauses(rule, fragments[index]);
-      if (!ranges.get_intersection(get_slice_range(content.slice)).is_empty()) pause_rule_id = rule.id();
-      pauses.add_ranges(ranges);
-    }
-    redact_fragment(fragments[index], std::move(content), decisions[index], pauses, pause_rule_id);
-  }
-  if (const Timestamp time = fragments.front().record.time(); time >= next_expiry_time_) {
-    next_expiry_time_ = time + kMinute;
-    pauses_.erase_idle_calls(time);
-  }
+  for (const EmittedFragment& fragment : fragments)
+    decisions.push_back(decide_fragment(rules, rules_.get_default_retention(), fragment));
+  co_await run_in_worker(loop_, WorkerPool::kCompute, [&] {
+    for (size_t index = 0; index < fragments.size(); ++index)
+      apply_decision(decisions[index], fragments[index]);
+  });
 }
 
 }  // namespace callcap

@@ -1,6 +1,7 @@
 #include "rules/rule_follower.h"
 
 #include "rules/rule_store.h"
+#include "store/retention_tiers.h"
 
 namespace callcap {
 namespace {
@@ -32,6 +33,8 @@ Task<const RuleSet*> RuleFollower::wait_for_rules(Timestamp time) {
   co_await confirmed_.wait_until([&] { return time <= confirmed_at_ + kRuleLease - kLeaseMargin; });
   co_return &rules_;
 }
+
+Duration RuleFollower::get_default_retention() const { return get_payload_retention(context_); }
 
 // A store node needs the rules only once it publishes a mirrored log.
 void RuleFollower::start_following() {

@@ -16,6 +16,8 @@ class RuleFollower {
   // Waits until the rules are complete for the calls that started before `time`. The result is valid until
   // the next suspension.
   Task<const RuleSet*> wait_for_rules(Timestamp time);
+  // The payload retention of the calls that no rule selects.
+  Duration get_default_retention() const;
 
  private:
   void start_following();

@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "base/number_matching.h"
+#include "rules/pause_ranges.h"
 
 namespace callcap {
 namespace {
@@ -27,8 +28,9 @@ bool are_commands_known(const pb::Rule& rule, const RecordingSelector& selector,
                         const RecordingEvidence& evidence, const TimeRange& range) {
   const bool was_rule_known =
       selector.stale_since == 0 || rule.created_at() + kMaxRuleWriteDuration < selector.stale_since;
-  return was_rule_known && range.end <= evidence.commands_known_until &&
-         (rule.pause_dtmf().empty() || !evidence.is_encrypted);
+  return was_rule_known && range.end <= evidence.sip_commands.known_until &&
+         (rule.pause_dtmf().empty() ||
+          (!evidence.is_encrypted && range.end <= evidence.rtp_commands.known_until));
 }
 
 void sort_and_deduplicate(auto& values) {
@@ -50,6 +52,7 @@ uint64_t make_header_key(std::string_view header) {
 
 bool RuleSet::add_rule(const pb::Rule& rule) {
   exclusions_.reset();
+  min_retention_.reset();
   std::vector<pb::Rule>& rules = rule.has_finding() ? finding_rules_ : rules_[make_rule_key(rule)];
   const auto known = std::ranges::find(rules, rule.id(), &pb::Rule::id);
   if (known != rules.end() && known->removed_at() >= rule.removed_at()) return false;
@@ -63,6 +66,7 @@ bool RuleSet::add_rule(const pb::Rule& rule) {
 
 bool RuleSet::erase_removed_rules(Timestamp removed_before) {
   exclusions_.reset();
+  min_retention_.reset();
   size_t count = 0;
   for (auto& [key, rules] : rules_)
     count +=
@@ -77,7 +81,7 @@ SelectorFilter RuleSet::make_filter() const {
     filter.keys.push_back(key);
     for (const pb::Rule& rule : rules) {
       filter.has_header_rules |= rule.has_header();
-      filter.has_exclusions |= is_exclusion(rule);
+      filter.has_exclusions |= is_exclusion(rule) || rule.payload_retention() != 0;
       if (!rule.pause_header().empty()) {
         filter.command_keys.insert(filter.command_keys.end(), {make_header_key(rule.pause_header()),
                                                                make_header_key(rule.resume_header())});
@@ -127,29 +131,46 @@ const pb::Rule* RuleSet::find_exclusion(const TimeRange& call_start) const {
                                                                                               : nullptr;
 }
 
-RecordingDecision RuleSet::decide_recording(const RecordingEvidence& evidence, const TimeRange& range) const {
-  RecordingDecision decision;
+Duration RuleSet::find_min_retention() const {
+  if (min_retention_) return *min_retention_;
+  Duration retention = kMaxTimestamp;
+  for (const auto& [key, rules] : rules_) {
+    for (const pb::Rule& rule : rules) {
+      if (rule.payload_retention() != 0) retention = std::min(retention, rule.payload_retention());
+    }
+  }
+  return *(min_retention_ = retention);
+}
+
+RecordingDecision RuleSet::decide_recording(const RecordingEvidence& evidence, const TimeRange& range,
+                                            Duration default_retention) const {
+  RecordingDecision decision{.is_provisional = evidence.is_provisional};
   const auto limit_recording = [&](pb::Rule::Recording recording, uint64_t rule_id, bool is_uncertain) {
     if (std::pair(recording, !is_uncertain) <= std::pair(decision.recording, !decision.is_uncertain)) return;
     decision.recording = recording;
     decision.rule_id = rule_id;
     decision.is_uncertain = is_uncertain;
   };
-  bool is_complete = evidence.is_confirmed && range.end < evidence.selectors_known_until;
+  bool is_complete = evidence.is_confirmed && range.end <= evidence.selectors_known_until;
   for (const RecordingSelector& selector : evidence.selectors) {
     is_complete &= selector.kind != Kind::kIncomplete;
     for (const pb::Rule* rule : find_rules(selector)) {
       limit_recording(rule->recording(), rule->id(), /*is_uncertain=*/false);
       decision.payload_retention = std::max(decision.payload_retention, rule->payload_retention());
-      if (!is_pausable(*rule) || std::ranges::count(decision.pausable_rules, rule->id(), &pb::Rule::id) > 0)
-        continue;
-      decision.pausable_rules.push_back(*rule);
+      if (!is_pausable(*rule)) continue;
+      const RangeSet pauses = list_pauses(*rule, evidence);
+      if (!pauses.get_intersection(range).is_empty()) decision.pause_rule_id = rule->id();
+      decision.pauses.add_ranges(pauses);
       if (!are_commands_known(*rule, selector, evidence, range))
         limit_recording(pb::Rule::HEADERS, rule->id(), /*is_uncertain=*/true);
     }
   }
   if (const pb::Rule* rule = is_complete ? nullptr : find_exclusion(evidence.call_start))
     limit_recording(pb::Rule::HEADERS, rule->id(), /*is_uncertain=*/true);
+  // The second emission of the fragment can extend its retention, but nothing can shorten it.
+  if (!is_complete && evidence.is_provisional && decision.payload_retention == 0 &&
+      find_min_retention() < default_retention)
+    decision.payload_retention = find_min_retention();
   return decision;
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "base/range_set.h"
 #include "base/recording_selectors.h"
 #include "proto/rules.pb.h"
 
@@ -15,10 +16,12 @@ inline constexpr Duration kMaxRuleWriteDuration = 10 * kSecond;
 // What the rules demand for the fragments of one call.
 struct RecordingDecision {
   pb::Rule::Recording recording = pb::Rule::ALL;
-  uint64_t rule_id = 0;       // That demands `recording`.
-  bool is_uncertain = false;  // The node cannot tell what that rule demands.
+  uint64_t rule_id = 0;         // That demands `recording`.
+  bool is_uncertain = false;    // The node cannot tell what that rule demands.
+  bool is_provisional = false;  // As in RecordingEvidence.
   Duration payload_retention = 0;
-  std::vector<pb::Rule> pausable_rules;
+  RangeSet pauses;
+  uint64_t pause_rule_id = 0;  // Of one of the pauses that affect the packets.
 };
 
 // The pb::Rule::finding that selects every kind.
@@ -43,19 +46,23 @@ class RuleSet {
   SelectorFilter make_filter() const;
   const std::vector<pb::Rule>& get_finding_rules() const { return finding_rules_; }
   // Of several matching rules, that which records least applies, and the longest retention. `range` is the
-  // time of the packets.
-  RecordingDecision decide_recording(const RecordingEvidence& evidence, const TimeRange& range) const;
+  // time of the packets, and `default_retention` that of the payloads of other calls.
+  RecordingDecision decide_recording(const RecordingEvidence& evidence, const TimeRange& range,
+                                     Duration default_retention = kMaxTimestamp) const;
 
  private:
   std::vector<const pb::Rule*> find_rules(const RecordingSelector& selector) const;
   // Returns a rule that can leave something out of a call with a start in `call_start`, or null.
   const pb::Rule* find_exclusion(const TimeRange& call_start) const;
+  // Returns the shortest retention that a rule sets, or kMaxTimestamp.
+  Duration find_min_retention() const;
 
   absl::flat_hash_map<uint64_t, std::vector<pb::Rule>> rules_;  // By key.
   std::vector<pb::Rule> finding_rules_;
   std::vector<uint32_t> peer_bit_counts_;
   // For find_exclusion: the rules that outlast all older ones, oldest first. Computed after each change.
   mutable std::optional<std::vector<const pb::Rule*>> exclusions_;
+  mutable std::optional<Duration> min_retention_;
 };
 
 }  // namespace callcap

@@ -6,6 +6,7 @@
 
 #include "base/recording_selectors.h"
 #include "dialog/dialog_state.h"
+#include "protocol/digit_decoders.h"
 #include "signaling/leg_limits.h"
 #include "signaling/media_changes.h"
 #include "signaling/tracker_output.h"
@@ -441,25 +442,84 @@ struct ResponseConfirmation {
   void serialize(auto& archive) { archive(key, time, is_confirmed, node_key); }
 };
 
+// A node that has the SIP or the media of a leg during `range`. See call_members.h.
+struct CallMember {
+  std::string node;
+  LegId leg;
+  uint64_t reporter_key = 0;  // The hash of the name of the node that adds the entry.
+  bool is_media = false;
+  TimeRange range;  // Any node can end it.
+  // The remaining fields are for SIP. Only the node itself sets them, each time with a higher version.
+  uint32_t version = 0;
+  bool can_transfer = false;
+  bool lacks_invite = false;    // A hop is unread, or the leg may be part of a selected call.
+  bool is_complete = false;     // The node has left the call without a loss, so no watermark is needed.
+  uint32_t hep_sender_key = 0;  // As in LegRecording.
+
+  bool is_open() const { return range.end == kMaxTimestamp; }
+  bool is_same_entry(const CallMember& other) const {
+    return node == other.node && leg == other.leg && reporter_key == other.reporter_key &&
+           is_media == other.is_media && range.start == other.range.start;
+  }
+  bool operator==(const CallMember&) const = default;
+  void serialize(auto& archive) {
+    archive(node, leg, reporter_key, is_media, range, version, can_transfer, lacks_invite, is_complete,
+            hep_sender_key);
+  }
+};
+
 // Equal in all legs of a call, on all its nodes, once recording_selection.h has propagated it.
 struct RecordingSelection {
   std::vector<RecordingSelector> selectors;
   bool is_confirmed = false;  // As in RecordingEvidence.
   std::vector<ResponseConfirmation> confirmations;
+  std::vector<CallMember> members;
+  Timestamp root_start = kMaxTimestamp;  // Set only if the call was not confirmed when it got a further leg.
 
-  bool is_empty() const { return selectors.empty() && !is_confirmed && confirmations.empty(); }
-  void serialize(auto& archive) { archive(selectors, is_confirmed, confirmations); }
+  bool is_empty() const {
+    return selectors.empty() && !is_confirmed && confirmations.empty() && members.empty() &&
+           root_start == kMaxTimestamp;
+  }
+  bool has_commands() const { return std::ranges::any_of(selectors, &RecordingSelector::is_command); }
+  // Other than commands.
+  bool has_selectors() const { return !std::ranges::all_of(selectors, &RecordingSelector::is_command); }
+  // Returns the time of the latest kCallStartKey, or 0.
+  Timestamp find_call_start() const {
+    Timestamp start = 0;
+    for (const RecordingSelector& selector : selectors) {
+      if (selector.is_command() && selector.key == kCallStartKey) start = std::max(start, selector.time);
+    }
+    return start;
+  }
+  void serialize(auto& archive) { archive(selectors, is_confirmed, confirmations, members, root_start); }
+};
+
+// The digits of one party in SIP, or of one RTP flow at one capture point.
+struct DigitChannel {
+  uint64_t key = 0;
+  std::string prefix;          // For match_dtmf_digit.
+  Timestamp command_time = 0;  // Of the latest digit that completed a command.
+  InfoDigitDecoder decoder;
+
+  void serialize(auto& archive) { archive(key, prefix, command_time, decoder); }
 };
 
 // Maintained by recording_selection.h. It outlasts a reuse of the LegId, because the packets of the earlier
 // call may not be emitted yet.
 struct LegRecording {
   RecordingSelection selection;
-  std::string command_digits;  // For match_dtmf_digit.
-  uint64_t last_info_id = 0;
   bool has_encrypted_media = false;
+  std::vector<DigitChannel> digit_channels;
+  std::vector<DigitPackets> digit_packets;  // The latest ones.
+  uint32_t hep_sender_key = 0;              // Of the latest HEP copy that is no duplicate, or 0.
+  Timestamp retained_until = 0;             // See Tracker::retain_leg.
 
-  void serialize(auto& archive) { archive(selection, command_digits, last_info_id, has_encrypted_media); }
+  void serialize(auto& archive) {
+    std::string unused_text;
+    uint64_t unused_key = 0;
+    archive(selection, unused_text, unused_key, has_encrypted_media, digit_channels, digit_packets,
+            hep_sender_key, retained_until);
+  }
 };
 
 // What one node knows of a leg, from its own packets or from other nodes. Times are 0 until they are known.

@@ -8,6 +8,7 @@
 #include "signaling/leg_records.h"
 #include "signaling/linking.h"
 #include "signaling/parent_search.h"
+#include "signaling/recording_selection.h"
 #include "signaling/removed_parents.h"
 
 namespace callcap::signaling {
@@ -44,10 +45,12 @@ bool may_get_late_copy(const TrackerState& state, const Leg& leg) {
 Timestamp get_expiry_time(const TrackerState& state, const Leg& leg) {
   if (!leg.is_active() && leg.local_bindings.empty() && leg.inherited_negotiations.empty() &&
       !leg.has_open_side()) {
+    const bool is_retained = leg.retained_until != 0 && state.get_leg_table_use().get_utilization() < 0.25;
     return std::max(
-        std::max(leg.last_signaling_time, leg.subscription_end) +
-            (may_get_late_copy(state, leg) ? kMaxRingingTime : kEndedLegTimeout),
-        leg.ended_bindings.empty() ? 0 : get_retention_end(state, leg, leg.ended_bindings.back()));
+        {std::max(leg.last_signaling_time, leg.subscription_end) +
+             (may_get_late_copy(state, leg) ? kMaxRingingTime : kEndedLegTimeout),
+         leg.ended_bindings.empty() ? 0 : get_retention_end(state, leg, leg.ended_bindings.back()),
+         is_retained ? leg.retained_until : 0});
   }
   // A loss of signaling may have hidden the answer.
   Duration unanswered_timeout =
@@ -61,6 +64,7 @@ Timestamp get_expiry_time(const TrackerState& state, const Leg& leg) {
 
 void commit_leg(TrackerState& state, Leg& leg) {
   retry_links(state, leg);
+  update_call_members(state, leg);
   const Timestamp link_expiry_time = get_link_expiry_time(state, leg);
   if (link_expiry_time <= state.now) expire_link_keys(state, leg);
   update_leg_count(state, leg);

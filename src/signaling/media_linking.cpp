@@ -4,6 +4,7 @@
 #include "signaling/link_gaps.h"
 #include "signaling/linking.h"
 #include "signaling/parent_search.h"
+#include "signaling/recording_selection.h"
 
 namespace callcap::signaling {
 namespace {
@@ -98,8 +99,12 @@ void link_by_media_bridge(TrackerState& state, const MediaBridge& bridge) {
   Leg* second = state.legs.find_leg(bridge.legs[1]);
   if (!first || !second || !first->is_active() || !second->is_active()) return;
   const auto [parent, child] = order_legs(*first, *second);
-  if (state.legs.get_link_index().has_key(child, kParentlessKey))
-    link_bridged_legs(state, parent, child, LinkRule::kCopiedMedia, bridge.basis);
+  if (!state.legs.get_link_index().has_key(child, kParentlessKey)) return;
+  if (!bridge.is_one_way) link_bridged_legs(state, parent, child, LinkRule::kCopiedMedia, bridge.basis);
+  // A link can come later or never, but both legs have the audio already.
+  if (!child.parents.empty() || !has_common_host(parent, child)) return;
+  copy_selectors(state, *first, *second);
+  if (!bridge.has_further_copies) copy_selectors(state, *second, *first);
 }
 
 }  // namespace callcap::signaling

@@ -1,10 +1,11 @@
 #include "signaling/recording_selection.h"
 
 #include "base/number_matching.h"
-#include "protocol/dtmf.h"
-#include "protocol/text.h"
+#include "records/conversions.h"
 #include "signaling/call_identity.h"
+#include "signaling/call_members.h"
 #include "signaling/dialogs.h"
+#include "signaling/pause_commands.h"
 
 namespace callcap::signaling {
 namespace {
@@ -45,25 +46,65 @@ bool merge_selection(RecordingSelection& target, const RecordingSelection& sourc
   bool is_changed = source.is_confirmed && !std::exchange(target.is_confirmed, true);
   for (const ResponseConfirmation& confirmation : source.confirmations)
     is_changed |= merge_confirmation(target.confirmations, confirmation);
+  for (const CallMember& member : source.members) is_changed |= merge_member(target.members, member);
+  is_changed |= source.root_start < target.root_start;
+  target.root_start = std::min(target.root_start, source.root_start);
   return is_changed || target.selectors.size() != previous_count;
+}
+
+void write_selectors(const std::vector<RecordingSelector>& selectors, pb::SignalingItem& item) {
+  for (const RecordingSelector& selector : selectors) {
+    pb::SignalingItem::Selector& message = *item.add_selectors();
+    message.set_kind(static_cast<uint32_t>(selector.kind));
+    message.set_value(selector.value);
+    message.set_key(selector.key);
+    message.set_time(selector.time);
+    message.set_stale_since(selector.stale_since);
+    message.set_is_uncertain(selector.is_uncertain);
+  }
+}
+
+std::vector<RecordingSelector> read_selectors(const pb::SignalingItem& item) {
+  std::vector<RecordingSelector> selectors;
+  for (const pb::SignalingItem::Selector& message : item.selectors()) {
+    const auto kind = static_cast<Kind>(std::min(message.kind(), static_cast<uint32_t>(Kind::kIncomplete)));
+    selectors.push_back({kind, message.value(), message.key(),
+                         std::clamp<Timestamp>(message.time(), 0, kMaxTimestamp), message.stale_since(),
+                         message.is_uncertain()});
+  }
+  return selectors;
 }
 
 void add_selection(TrackerState& state, Leg& first, const RecordingSelection& selection, NodeId source) {
   if (selection.is_empty()) return;
-  announce_to_call(state, first, source, [&](Leg& leg) { return merge_selection(leg.selection, selection); });
+  absl::InlinedVector<Leg*, 4> selected_legs;
+  announce_to_call(state, first, source, [&](Leg& leg) {
+    const bool had_selectors = leg.selection.has_selectors();
+    if (!merge_selection(leg.selection, selection)) return false;
+    if (!had_selectors && leg.selection.has_selectors()) selected_legs.push_back(&leg);
+    return true;
+  });
+  const bool is_pausable = may_be_pausable(state, first.selection);
+  for (const CallMember& member : first.selection.members) {
+    if (member.is_open() && (is_pausable || member.can_transfer))
+      state.output.member_nodes.push_back(member.node);
+  }
+  for (Leg* leg : selected_legs) update_call_members(state, *leg);
 }
 
-// Calls `visitor` with the key of each header, and with that of each of its values without parameters.
-void visit_header_keys(const SipMessage& message, const auto& visitor) {
-  std::string_view headers = message.headers;
-  while (const std::optional<SipHeader> header = take_sip_header(headers)) {
-    if (!is_selectable_header(header->name)) continue;
-    const std::string_view whole_value = text::trim_space(header->value);
-    visitor(make_header_key(header->name, whole_value));
-    for (std::string_view values = whole_value; !values.empty();) {
-      const std::string_view value = text::trim_space(remove_sip_parameters(take_sip_value(values)));
-      if (value != whole_value) visitor(make_header_key(header->name, value));
-    }
+// A member relies on this node's watermark, so new selectors must not depend on a node between the two.
+void add_own_selection(TrackerState& state, Leg& leg, const RecordingSelection& selection) {
+  const size_t previous_count = leg.selection.selectors.size();
+  add_selection(state, leg, selection, kNoNode);
+  if (leg.selection.selectors.size() == previous_count) return;
+  std::map<std::string, pb::SignalingItem> items;
+  for (const CallMember& member : leg.selection.members) {
+    if (member.node != state.options.node) *items[member.node].add_member_legs() = to_proto(member.leg);
+  }
+  for (auto& [node, item] : items) {
+    write_selectors(leg.selection.selectors, item);
+    item.set_is_media_running(true);  // As in broadcast_peer_item.
+    send_peer_item(state, state.get_node_id(node), item);
   }
 }
 
@@ -80,31 +121,6 @@ void select_by_invite(const SelectorFilter& filter, const Leg& leg, const SipEve
   if (filter.has_header_rules || filter.stale_since != 0)
     visit_header_keys(event.message,
                       [&](uint64_t key) { add_selector({.kind = Kind::kHeader, .key = key}); });
-}
-
-void select_commands(const TrackerState& state, Leg& leg, const SipMessage& message,
-                     const auto& add_selector) {
-  const SelectorFilter& filter = state.selector_filter;
-  // Equal for the retransmissions of a message, and on every hop of a proxy.
-  const auto make_message_id = [&] {
-    return state.make_key(message.call_id, message.from_tag, message.sequence_number, message.status);
-  };
-  const auto add_command = [&](uint64_t key) {
-    add_selector({Kind::kCommand, std::to_string(make_message_id()), key});
-  };
-  if (!filter.command_keys.empty()) {
-    visit_header_keys(message, [&](uint64_t key) {
-      if (std::ranges::binary_search(filter.command_keys, key)) add_command(key);
-    });
-  }
-  if (filter.dtmf_commands.empty() || !message.is_request() || message.method != SipMethod::kInfo ||
-      std::exchange(leg.last_info_id, make_message_id()) == leg.last_info_id)
-    return;
-  uint32_t duration_ms = 0;
-  for (const char digit : parse_info_body(message, duration_ms)) {
-    for (const std::string& command : match_dtmf_digit(leg.command_digits, digit, filter.dtmf_commands))
-      add_command(make_dtmf_key(command));
-  }
 }
 
 // A relay knows a response only by the callee's tag in a command of its controller.
@@ -141,18 +157,6 @@ void add_confirmations(const TrackerState& state, const Leg& leg, const SipEvent
     confirmations.push_back({make_relay_key(state, event.tag_hash), state.now, true});
 }
 
-// Returns RecordingEvidence::selectors_known_until for the packets from `time` on.
-Timestamp find_unconfirmed_response(const Leg& leg, Timestamp time) {
-  const Timestamp call_start = leg.get_packet_identity().call_start;
-  Timestamp earliest_time = kMaxTimestamp;
-  for (const ResponseConfirmation& confirmation : leg.selection.confirmations) {
-    const bool is_of_previous_call = confirmation.time + kOrderingMargin < call_start && call_start <= time;
-    if (!confirmation.is_confirmed && !is_of_previous_call)
-      earliest_time = std::min(earliest_time, confirmation.time);
-  }
-  return earliest_time;
-}
-
 }  // namespace
 
 void select_by_message(TrackerState& state, Leg& leg, const SipEvent& event) {
@@ -160,7 +164,7 @@ void select_by_message(TrackerState& state, Leg& leg, const SipEvent& event) {
   if (filter.keys.empty() && filter.stale_since == 0) return;
   RecordingSelection selection;
   const auto add_selector = [&](RecordingSelector selector) {
-    if (selector.kind != Kind::kCommand && !filter.may_match(selector)) return;
+    if (!filter.may_match(selector)) return;
     selector.time = state.now;
     selector.stale_since = filter.stale_since;
     selection.selectors.push_back(std::move(selector));
@@ -170,9 +174,18 @@ void select_by_message(TrackerState& state, Leg& leg, const SipEvent& event) {
     selection.is_confirmed = filter.needs_confirmation() && !event.hop.source.is_other_node() &&
                              leg.is_entry && leg.parents.empty();
   }
-  select_commands(state, leg, event.message, add_selector);
+  std::ranges::move(find_commands(state, leg, event), std::back_inserter(selection.selectors));
+  if (event.hop.hep_sender_key != 0) leg.hep_sender_key = event.hop.hep_sender_key;
   if (filter.needs_confirmation()) add_confirmations(state, leg, event, selection.confirmations);
-  add_selection(state, leg, selection, kNoNode);
+  add_own_selection(state, leg, selection);
+}
+
+void select_by_digit(TrackerState& state, Leg& leg, const RtpDigit& digit) {
+  add_own_selection(state, leg, {.selectors = find_commands(state, leg, digit)});
+}
+
+void update_call_members(TrackerState& state, Leg& leg) {
+  add_selection(state, leg, {.members = list_member_changes(state, leg)}, kNoNode);
 }
 
 void select_by_relay_command(TrackerState& state, Leg& leg, const Hop& hop, uint64_t tag_hash) {
@@ -194,20 +207,23 @@ void select_by_indirect_hop(TrackerState& state, Leg& leg, NodeId node, uint64_t
 }
 
 void share_selection(TrackerState& state, Leg& child, Leg& parent) {
-  add_selection(state, child, RecordingSelection(parent.selection), kNoNode);
-  add_selection(state, parent, RecordingSelection(child.selection), kNoNode);
+  RecordingSelection inherited = parent.selection;
+  // No node confirms a call that began before the first rule.
+  if (state.selector_filter.needs_confirmation() && !inherited.is_confirmed && !parent.is_start_missed)
+    inherited.root_start = std::min(inherited.root_start, parent.call_start);
+  add_own_selection(state, child, inherited);
+  add_own_selection(state, parent, RecordingSelection(child.selection));
+}
+
+void copy_selectors(TrackerState& state, const Leg& source, Leg& target) {
+  add_own_selection(state, target, {.selectors = source.selection.selectors});
 }
 
 void write_selection(const Leg& leg, pb::SignalingItem& item) {
   item.set_is_selection_confirmed(leg.selection.is_confirmed);
-  for (const RecordingSelector& selector : leg.selection.selectors) {
-    pb::SignalingItem::Selector& message = *item.add_selectors();
-    message.set_kind(static_cast<uint32_t>(selector.kind));
-    message.set_value(selector.value);
-    message.set_key(selector.key);
-    message.set_time(selector.time);
-    message.set_stale_since(selector.stale_since);
-  }
+  if (leg.selection.root_start != kMaxTimestamp) item.set_root_start(leg.selection.root_start);
+  write_selectors(leg.selection.selectors, item);
+  for (const CallMember& member : leg.selection.members) write_member(member, *item.add_members());
   for (const ResponseConfirmation& confirmation : leg.selection.confirmations) {
     pb::SignalingItem::Confirmation& message = *item.add_confirmations();
     message.set_key(confirmation.key);
@@ -218,12 +234,10 @@ void write_selection(const Leg& leg, pb::SignalingItem& item) {
 }
 
 bool apply_peer_selection(TrackerState& state, Leg& leg, NodeId sender, const pb::SignalingItem& item) {
-  RecordingSelection selection{.is_confirmed = item.is_selection_confirmed()};
-  for (const pb::SignalingItem::Selector& message : item.selectors()) {
-    const auto kind = static_cast<Kind>(std::min(message.kind(), static_cast<uint32_t>(Kind::kIncomplete)));
-    selection.selectors.push_back(
-        {kind, message.value(), message.key(), message.time(), message.stale_since()});
-  }
+  RecordingSelection selection{.selectors = read_selectors(item),
+                               .is_confirmed = item.is_selection_confirmed(),
+                               .root_start = item.has_root_start() ? item.root_start() : kMaxTimestamp};
+  std::ranges::transform(item.members(), std::back_inserter(selection.members), read_member);
   RecordingSelection own;
   for (const pb::SignalingItem::Confirmation& message : item.confirmations()) {
     selection.confirmations.push_back(
@@ -237,27 +251,11 @@ bool apply_peer_selection(TrackerState& state, Leg& leg, NodeId sender, const pb
   return !merge_selection(selection, leg.selection);
 }
 
-std::shared_ptr<const RecordingEvidence> make_recording_evidence(
-    const TrackerState& state, const LegId& id, Timestamp time,
-    const std::function<Timestamp(const std::string&)>& get_watermark) {
-  const Leg* leg = state.legs.find_leg(id);
-  const Timestamp known_until = leg ? find_unconfirmed_response(*leg, time) : 0;
-  const bool is_doubtful = state.selector_filter.needs_confirmation() &&
-                           (known_until != kMaxTimestamp || !leg->selection.is_confirmed);
-  if (!is_doubtful && (!leg || leg->selection.selectors.empty())) return nullptr;
-  if (!leg) return std::make_shared<RecordingEvidence>(RecordingEvidence{.call_start = {0, state.now}});
-  const auto evidence = std::make_shared<RecordingEvidence>(
-      RecordingEvidence{.selectors = leg->selection.selectors,
-                        .is_confirmed = leg->selection.is_confirmed,
-                        .selectors_known_until = known_until,
-                        .is_encrypted = leg->has_encrypted_media,
-                        .call_start = {leg->is_start_missed ? 0 : leg->call_start, leg->call_start},
-                        .commands_known_until = leg->has_sip ? state.now : 0});
-  for (const LegPeer& peer : leg->peers) {
-    evidence->commands_known_until =
-        std::max(evidence->commands_known_until, get_watermark(state.node_names[peer.node]));
+void apply_member_item(TrackerState& state, const pb::SignalingItem& item) {
+  const RecordingSelection selection{.selectors = read_selectors(item)};
+  for (const pb::LegId& id : item.member_legs()) {
+    if (Leg* leg = state.legs.find_leg(from_proto(id))) add_selection(state, *leg, selection, kNoNode);
   }
-  return evidence;
 }
 
 }  // namespace callcap::signaling

@@ -24,6 +24,7 @@
 #include "signaling/outside_b2bua.h"
 #include "signaling/previous_calls.h"
 #include "signaling/questions.h"
+#include "signaling/recording_evidence.h"
 #include "signaling/recording_selection.h"
 #include "signaling/refer_subscription.h"
 #include "signaling/relay_handler.h"
@@ -75,6 +76,7 @@ class Tracker::Implementation : public SignalingSink {
     if (item.has_hep_copy())
       return state_.unreadable.add_hep_copy(state_.get_node_id(sender), state_.now,
                                             item.is_invite_of_receiver());
+    if (!item.member_legs().empty()) return apply_member_item(state_, item);
     if (item.has_copied_leg()) return remote_invites_.add_peer_item(item);
     if (!item.channel_keys().empty()) return channels_.add_remote_channels(state_.get_node_id(sender), item);
     if (!item.relayed_addresses().empty()) return turn_.add_peer_item(state_.get_node_id(sender), item);
@@ -485,14 +487,29 @@ void Tracker::set_selector_filter(SelectorFilter filter) {
   implementation_->get_state().selector_filter = std::move(filter);
 }
 
-std::shared_ptr<const RecordingEvidence> Tracker::get_recording_evidence(
-    const LegId& leg, Timestamp time,
-    const std::function<Timestamp(const std::string&)>& get_watermark) const {
+const SelectorFilter& Tracker::get_selector_filter() const {
+  return implementation_->get_state().selector_filter;
+}
+
+void Tracker::add_rtp_digit(const LegId& leg, const RtpDigit& digit) {
+  TrackerState& state = implementation_->get_state();
+  Leg* entry = state.legs.find_leg(leg);
+  if (!entry) return;
+  select_by_digit(state, *entry, digit);
+  state.legs.update_size(*entry);
+}
+
+void Tracker::retain_leg(const LegId& leg, Timestamp time) {
+  if (Leg* entry = implementation_->get_state().legs.find_leg(leg)) entry->retained_until = time;
+}
+
+std::shared_ptr<RecordingEvidence> Tracker::get_recording_evidence(const LegId& leg, const TimeRange& range,
+                                                                   CoverageFinder find_coverage) const {
   const TrackerState& state = implementation_->get_state();
   // Without rules, no leg needs to be unpacked.
   const std::optional<LegOutline> outline = state.legs.find_outline(leg);
   if (!state.selector_filter.needs_confirmation() && !(outline && outline->has_selectors)) return nullptr;
-  return make_recording_evidence(state, leg, time, get_watermark);
+  return make_recording_evidence(state, leg, range, find_coverage);
 }
 
 void Tracker::report_isolation() {

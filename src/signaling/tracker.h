@@ -14,6 +14,8 @@
 #include "protocol/turn.h"
 #include "signaling/link_options.h"
 #include "signaling/media_bridge.h"
+#include "signaling/node_coverage.h"
+#include "signaling/rtp_digit.h"
 #include "signaling/skipped_message.h"
 #include "signaling/tracker_output.h"
 #include "sip_input/hep_coverage.h"
@@ -126,11 +128,14 @@ class Tracker {
   std::vector<std::string> list_media_nodes(const LegId& leg);
   // See Engine::set_selector_filter.
   void set_selector_filter(SelectorFilter filter);
-  // Returns null if no recording rule can apply to the packets of `leg` from `time` on. `get_watermark`
-  // returns the time until which a node has sent all its items.
-  std::shared_ptr<const RecordingEvidence> get_recording_evidence(
-      const LegId& leg, Timestamp time,
-      const std::function<Timestamp(const std::string&)>& get_watermark) const;
+  const SelectorFilter& get_selector_filter() const;
+  // Takes the digits of a stream of `leg` in their order.
+  void add_rtp_digit(const LegId& leg, const RtpDigit& digit);
+  // Returns null if no recording rule can apply to the packets of `leg` in `range`.
+  std::shared_ptr<RecordingEvidence> get_recording_evidence(const LegId& leg, const TimeRange& range,
+                                                            CoverageFinder find_coverage) const;
+  // Keeps `leg` until `time` while the table has room, so that it can still get selectors.
+  void retain_leg(const LegId& leg, Timestamp time);
   // See Engine::report_isolation.
   void report_isolation();
   // See Engine::set_admission.

@@ -108,6 +108,8 @@ struct TrackerOutput {
   // Times in which the bindings of calls without a leg are missing. Those of all other calls are complete.
   std::vector<TimeRange> omissions;
   std::vector<pb::Loss> losses;  // Signaling of unknown calls that exceeded a limit.
+  // The nodes whose watermarks the recording rules will need. It can have repetitions.
+  std::vector<std::string> member_nodes;
 };
 
 }  // namespace callcap

@@ -18,6 +18,11 @@ struct EmittedFragment {
   pb::FragmentRecord& get_fact() {
     return record.has_withheld() ? *record.mutable_withheld() : *record.mutable_fragment();
   }
+  TimeRange get_packet_times() const {
+    const pb::FragmentRecord& fact = record.has_withheld() ? record.withheld() : record.fragment();
+    const Timestamp start = get_slice_start(fact.slice());
+    return {start + fact.first_packet_offset(), start + fact.last_packet_offset() + 1};
+  }
   size_t get_size() const { return content.tracks.size() + content.payloads.size(); }
 };
 

@@ -28,8 +28,6 @@ void OutputPipeline::submit_output(BatchOutput output) {
                                                            .receipts = std::move(output.receipts),
                                                            .coverage = std::move(output.coverage)});
   for (pb::Record& record : output.records) publish_record(std::move(record));
-  if (filter_ && output.progress.sequence != 0)
-    filter_->add_batch(output.progress.sequence, output.progress.time);
   std::vector<EmittedFragment> selected;
   for (EmittedFragment& fragment : output.fragments) {
     if (filter_ && fragment.origin.recording) {
@@ -54,7 +52,7 @@ Task<> OutputPipeline::filter_and_store_fragments(std::vector<EmittedFragment> f
     if (fragment.get_size() != 0) {
       loop_.spawn_task(store_fragment(std::move(fragment), batch));
     } else {
-      publish_record(std::move(fragment.record));
+      if (fragment.record.has_leg()) publish_record(std::move(fragment.record));
       --batch.unstored_count;
     }
   }

@@ -19,7 +19,7 @@ class MediaExpiryTest : public ApiTest {
     call.send_packet(1, 2, 0, "INVITE");
     call.send_relayed_audio(3 * kSliceDuration);
     call.manifest.set_packet_count(6002);
-    const auto slices = call.finish_fragments();
+    slices = call.finish_fragments();
     run_on_loop([&] {
       std::map<int64_t, pb::BlockLocation> locations;
       for (const auto& [slice, fragments] : slices) locations[slice] = store_tiers(fragments);
@@ -58,7 +58,68 @@ class MediaExpiryTest : public ApiTest {
     }
     return reasons;
   }
+
+  std::map<int64_t, std::vector<Fragment>> slices;
 };
+
+// Gives `record` the block without payloads, as a rule does.
+void reduce_record(pb::Record& record, pb::NotRecorded::Cause cause) {
+  pb::FragmentRecord& fragment = *record.mutable_fragment();
+  *fragment.mutable_location() = pb::BlockLocation(fragment.location().successor());
+  fragment.mutable_not_recorded()->set_cause(cause);
+  fragment.mutable_not_recorded()->set_content(pb::BlockLocation::RTP_HEADERS);
+}
+
+// The reduced block has the fragments of the other nodes too, as after their first emission.
+TEST_F(MediaExpiryTest, DoubtOfOneNodeLeavesThePayloadsOfTheOthers) {
+  const std::vector<std::string> complete = fetch_frames();
+  const std::vector<std::string> reduced = fetch_frames("pcapng?no_payload=true");
+  const std::vector<DumpedPacket> packets =
+      parse_pcapng(send_request("GET", "/v1/calls/call1/pcapng").body).packets;
+  run_on_loop([&] {
+    // A reader takes the blocks in the order of their locations, so the reduced ones come first here.
+    for (pb::Record& record : *index.calls[0].mutable_fragments()) {
+      if (record.node() == "node3") {
+        reduce_record(record, pb::NotRecorded::DOUBT);
+      } else {
+        *record.mutable_fragment()->mutable_location() =
+            store.add_block(SharedBytes(encode_block(slices.at(record.fragment().slice()))));
+      }
+    }
+  });
+  std::vector<std::string> expected;
+  for (size_t index = 0; index < packets.size(); ++index)
+    expected.push_back((packets[index].interface.starts_with("node3") ? reduced : complete)[index]);
+  EXPECT_TRUE(fetch_frames() == expected);
+  EXPECT_THAT(list_gap_reasons("node3"), testing::ElementsAre("not_recorded"));
+  EXPECT_THAT(list_gap_reasons("node2"), testing::IsEmpty());
+}
+
+TEST_F(MediaExpiryTest, RuleOfARelatedCallLeavesThePayloads) {
+  const std::vector<std::string> complete = fetch_frames();
+  run_on_loop([&] {
+    pb::Manifest related = index.calls[0];
+    related.set_id("call2");
+    related.mutable_legs(0)->mutable_state()->set_call_id("related");
+    pb::LinkRecord& link = *index.calls[0].add_related_calls();
+    link.set_other_call_id("related");
+    *link.mutable_other() = related.legs(0).id();
+    const auto is_related = [](const pb::Record& record) { return record.node() == "node3"; };
+    auto& own_records = *index.calls[0].mutable_fragments();
+    own_records.erase(std::remove_if(own_records.begin(), own_records.end(), is_related), own_records.end());
+    auto& records = *related.mutable_fragments();
+    records.erase(std::remove_if(records.begin(), records.end(), std::not_fn(is_related)), records.end());
+    for (pb::Record& record : records) reduce_record(record, pb::NotRecorded::RULE);
+    index.calls.push_back(related);
+  });
+  const std::vector<std::string> own = fetch_frames();
+  const std::vector<std::string> merged = fetch_frames("pcapng?with_related=true");
+  ASSERT_EQ(merged.size(), complete.size());
+  const std::set<std::string> merged_frames(merged.begin(), merged.end());
+  EXPECT_TRUE(
+      std::ranges::all_of(own, [&](const std::string& frame) { return merged_frames.contains(frame); }));
+  EXPECT_TRUE(merged != complete);
+}
 
 TEST_F(MediaExpiryTest, ExpiredPayloadsGiveTheFramesOfNoPayload) {
   const std::vector<std::string> expected = fetch_frames("pcapng?no_payload=true");

@@ -1,11 +1,19 @@
-#include <gtest/gtest-spi.h>
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
-#include "rules/rule_set.h"
 #include "unit/correlate/call_script.h"
+#include "unit/correlate/stored_packets.h"
 
 namespace callcap::testing {
 namespace {
+
+using ::testing::AllOf;
+using ::testing::Contains;
+using ::testing::Each;
+using ::testing::Ge;
+using ::testing::Gt;
+using ::testing::IsEmpty;
+using ::testing::Lt;
+using ::testing::Not;
 
 constexpr std::string_view kExcludedPeer = "198.19.7.7";
 
@@ -18,30 +26,18 @@ class RecordingRuleTest : public ::testing::Test {
     rule.set_recording(pb::Rule::HEADERS);
     rules.add_rule(rule);
     call.b2bua_suffix = "-b2b_1";
-    for (const std::string_view address : {kProxy, kOtherProxy, kRelay, kOtherRelay, kGateway})
-      fabric.get_node(address).engine->set_selector_filter(rules.make_filter());
+    set_rules(fabric, rules);
   }
 
-  // Counts the attributed fragments of `address` with media, by whether the rules let it store their
-  // payloads.
-  std::map<bool, int> count_media_fragments(std::string_view address) {
-    std::map<bool, int> counts;
-    for (EmittedFragment& fragment : fabric.get_node(address).fragments) {
-      if (fragment.record.has_withheld() || std::ranges::all_of(parse_tracks(fragment), &Track::is_signaling))
-        continue;
-      const Timestamp start = get_slice_start(fragment.get_fact().slice());
-      const TimeRange range = {start, start + fragment.get_fact().last_packet_offset()};
-      ++counts[!fragment.origin.recording ||
-               rules.decide_recording(*fragment.origin.recording, range).recording == pb::Rule::ALL];
-    }
-    return counts;
+  PayloadTimes list_times(std::string_view address = kRelay) {
+    fabric.run_until(120);
+    return list_payload_times(fabric, address, rules);
   }
 
   void expect_payloads(bool are_stored) {
-    fabric.run_until(120);
-    std::map<bool, int> counts = count_media_fragments(kRelay);
-    EXPECT_GT(counts[are_stored], 0);
-    EXPECT_EQ(counts[!are_stored], 0);
+    const PayloadTimes times = list_times();
+    EXPECT_THAT(are_stored ? times.stored : times.erased, Not(IsEmpty()));
+    EXPECT_THAT(are_stored ? times.erased : times.stored, IsEmpty());
   }
 
   // The gateway forwards `call` to `peer`, and keeps the media on its own address.
@@ -93,20 +89,168 @@ TEST_F(RecordingRuleTest, OutageAfterTheAnswerKeepsThePayloads) {
   expect_payloads(true);
 }
 
-// The relay's capture equals that of OutageAfterTheAnswerKeepsThePayloads.
-TEST_F(RecordingRuleTest, KnownIssueTransferByANodeThatIsCutOffSelectsNothingOnTheRelay) {
+// Until the gateway reports, the relay's capture equals that of OutageAfterTheAnswerKeepsThePayloads.
+TEST_F(RecordingRuleTest, TransferByANodeThatIsCutOffAppliesOnTheRelay) {
   fabric.get_node(kGateway).partition = {get_time(11), get_time(60)};
   send_forwarded_call(kExcludedPeer, 14);
-  fabric.run_until(120);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_media_fragments(kRelay)[true], 0), "count_media_fragments");
+  expect_payloads(false);
+}
+
+TEST_F(RecordingRuleTest, TransferAppliesOnTheRelayWhileTheProxyBetweenThemIsCutOff) {
+  fabric.get_node(kProxy).partition = {get_time(11), get_time(60)};
+  send_forwarded_call(kExcludedPeer, 14);
+  expect_payloads(false);
+}
+
+TEST_F(RecordingRuleTest, TransferInALossOfSignalingLeavesNoLaterPayload) {
+  fabric.get_node(kGateway).outage = {get_time(21), get_time(22)};
+  send_forwarded_call(kExcludedPeer, 21.5);
+  EXPECT_THAT(list_times().stored, AllOf(Contains(Gt(19)), Each(Lt(21))));
+}
+
+TEST_F(RecordingRuleTest, FailureOfAProxyAfterTheAnswerKeepsThePayloads) {
+  call.b2bua_suffix.clear();
+  fabric.get_node(kProxy).outage = {get_time(16), kMaxTimestamp};
+  fabric.send_call(10, 30, call, 10);
+  expect_payloads(true);
+}
+
+TEST_F(RecordingRuleTest, CallWithoutAFaultIsEmittedOnceAndNeedsNoRule) {
+  send_forwarded_call(kCarrier);
+  fabric.run_until(60);
+  for (const std::string_view address : {kProxy, kRelay, kGateway}) {
+    for (const EmittedFragment& fragment : fabric.get_node(address).fragments)
+      EXPECT_EQ(fragment.origin.recording, nullptr) << address;
+  }
 }
 
 TEST_F(RecordingRuleTest, PayloadsAreStoredOnceTheLaterHopHasReported) {
-  fabric.get_node(kGateway).partition = {get_time(5), get_time(19)};
+  fabric.get_node(kGateway).partition = {get_time(5), get_time(100)};
   send_forwarded_call(kCarrier);
-  fabric.run_until(120);
-  EXPECT_EQ(count_media_fragments(kRelay), (std::map<bool, int>{{false, 1}, {true, 4}}));
+  fabric.run_until(99);
+  EXPECT_THAT(list_payload_times(fabric, kRelay, rules).stored, IsEmpty());
+  // No seal waits for them.
+  EXPECT_GT(fabric.get_node(kRelay).complete_times.back(), get_time(90));
+  expect_payloads(true);
 }
+
+TEST_F(RecordingRuleTest, CallThatContinuesWithoutItsFailedGatewayHasPayloadsAgain) {
+  fabric.get_node(kGateway).outage = {get_time(16), kMaxTimestamp};
+  fabric.start_call(10, call);
+  fabric.send_rtp(10.4, 16, get_caller_route(call), 10, call.id);
+  const auto send_to_callee = [&](double time, const std::string& suffix, SipStep step,
+                                  std::string_view callee) {
+    const Hop hop = {make_endpoint(kProxy, 5060), make_endpoint(callee, 5060)};
+    fabric.send_udp(
+        time, {is_request(step) ? hop : Hop{hop.destination, hop.source}},
+        as_bytes(make_sip_message(call.id + suffix, step, is_request(step) ? call.core : call.callee)),
+        call.id);
+  };
+  send_to_callee(18, call.b2bua_suffix, SipStep::kBye, kGateway);
+  call.callee.address = *parse_ip_address(kCarrier);
+  for (const SipStep step : {SipStep::kInvite, SipStep::kAnswer, SipStep::kAck})
+    send_to_callee(18.1 + 0.1 * static_cast<int>(step), "-b2b_2", step, kCarrier);
+  fabric.send_rtp(18.4, 40, get_caller_route(call), 10, call.id, 10.4);
+  const PayloadTimes times = list_times();
+  EXPECT_THAT(times.erased, Each(AllOf(Ge(15), Lt(20))));
+  EXPECT_THAT(times.stored, Contains(Gt(39)));
+}
+
+TEST_F(RecordingRuleTest, FurtherLegOfACallThatPrecedesTheFirstRuleKeepsThePayloads) {
+  set_rules(fabric, {});
+  pb::Rule rule;
+  rule.set_created_at(get_time(12));
+  rule.set_peer(std::string(kExcludedPeer));
+  rule.set_recording(pb::Rule::HEADERS);
+  (rules = {}).add_rule(rule);
+  fabric.send_call(10, 40, call, 10);
+  const std::string child_id = call.id + call.b2bua_suffix + "_leg2";
+  const Hop media = {make_endpoint(kGateway, 40000), make_endpoint(kCarrier, 40000)};
+  const Hop hop = {make_endpoint(kGateway, 5060), make_endpoint(kCarrier, 5060)};
+  fabric.send_udp(20, {hop}, as_bytes(make_sip_message(child_id, SipStep::kInvite, media.source)), call.id);
+  fabric.send_udp(20.1, {{hop.destination, hop.source}},
+                  as_bytes(make_sip_message(child_id, SipStep::kAnswer, media.destination)), call.id);
+  fabric.send_rtp(20.2, 30, {media}, 20, call.id);
+  fabric.run_until(13);
+  set_rules(fabric, rules);
+  EXPECT_THAT(list_times(kGateway).erased, IsEmpty());
+}
+
+TEST_F(RecordingRuleTest, InviteFromAnUnreadTlsHopLeavesNoPayload) {
+  call.b2bua_suffix.clear();
+  const Hop hop = {make_endpoint(kProxy, 5060), make_endpoint(kGateway, 5060)};
+  std::string invite = make_sip_message(call.id, SipStep::kInvite, call.caller);
+  invite.insert(invite.find("From:"), "Via: SIP/2.0/TLS caller.example;branch=z9hG4bK2\r\n");
+  fabric.send_udp(10, {hop}, as_bytes(invite), call.id);
+  fabric.send_udp(10.1, {{hop.destination, hop.source}},
+                  as_bytes(make_sip_message(call.id, SipStep::kAnswer, call.callee)), call.id);
+  fabric.send_rtp(10.2, 20, {{call.caller, call.callee}}, 10, call.id);
+  const PayloadTimes times = list_times(kGateway);
+  EXPECT_THAT(times.stored, IsEmpty());
+  EXPECT_THAT(times.erased, Not(IsEmpty()));
+}
+
+// The gateway is a B2BUA whose legs have no common identifier, and the callee sends nothing.
+class UnlinkedLegTest : public RecordingRuleTest {
+ protected:
+  void send_legs(bool copies_audio) {
+    const Hop incoming = {make_endpoint(kExcludedPeer, 7000), make_endpoint(kGateway, 30000)};
+    const Hop outgoing = {make_endpoint(kGateway, 40000), make_endpoint(kCarrier, 7000)};
+    for (const auto& [time, id, media, number] :
+         {std::tuple(10.0, "incoming", incoming, 100), std::tuple(10.02, "outgoing", outgoing, 777)}) {
+      const Hop hop = {{media.source.address, 5060}, {media.destination.address, 5060}};
+      fabric.send_udp(time, {hop}, as_bytes(make_sip_message(id, SipStep::kInvite, media.source, 1, number)),
+                      id);
+      fabric.send_udp(time + 0.1, {{hop.destination, hop.source}},
+                      as_bytes(make_sip_message(id, SipStep::kAnswer, media.destination, 1, number)), id);
+    }
+    fabric.send_rtp(10.3, 25, copies_audio ? Route{incoming, outgoing} : Route{incoming}, 10, "incoming");
+    if (!copies_audio) fabric.send_rtp(10.31, 25, {outgoing}, 20, "outgoing", -500);
+  }
+};
+
+TEST_F(UnlinkedLegTest, CopyOfExcludedAudioIsExcluded) {
+  send_legs(/*copies_audio=*/true);
+  const PayloadTimes times = list_times(kGateway);
+  EXPECT_THAT(times.stored, IsEmpty());
+  EXPECT_EQ(times.erased.size(), 2u * 735);
+}
+
+TEST_F(UnlinkedLegTest, OtherAudioStays) {
+  send_legs(/*copies_audio=*/false);
+  EXPECT_EQ(list_times(kGateway).stored.size(), 735u);
+}
+
+class RetentionRuleTest : public RecordingRuleTest, public ::testing::WithParamInterface<Duration> {};
+
+// A reader uses the copy of a track that lasts longest.
+TEST_P(RetentionRuleTest, AppliesAfterAnOutageDuringTheSetup) {
+  constexpr Duration kDefaultRetention = 2 * kDay;
+  rules = {};
+  for (const Duration retention : {kDay, 3 * kDay}) {
+    pb::Rule rule;
+    rule.set_id(retention);
+    rule.set_peer(std::string(retention == GetParam() ? kExcludedPeer : "198.19.7.8"));
+    rule.set_payload_retention(retention);
+    rules.add_rule(rule);
+  }
+  set_rules(fabric, rules);
+  fabric.get_node(kGateway).partition = {get_time(5), get_time(25)};
+  send_forwarded_call(kExcludedPeer);
+  expect_payloads(true);
+  std::map<std::pair<int64_t, uint32_t>, Duration> retentions;  // By slice and track key.
+  for (const EmittedFragment& fragment : list_stored_fragments(fabric, kRelay, rules, kDefaultRetention)) {
+    const Duration retention = fragment.origin.policy.payload_retention;
+    for (const uint32_t key : fragment.record.fragment().track_keys()) {
+      Duration& longest = retentions[{fragment.record.fragment().slice(), key}];
+      longest = std::max(longest, retention == 0 ? kDefaultRetention : retention);
+    }
+  }
+  EXPECT_THAT(retentions, Each(::testing::Pair(::testing::_, GetParam())));
+}
+
+INSTANTIATE_TEST_SUITE_P(ShorterDefaultAndLonger, RetentionRuleTest,
+                         ::testing::Values(kDay, 2 * kDay, 3 * kDay));
 
 TEST_F(RecordingRuleTest, AttemptThatANodeDoesNotAnswerKeepsThePayloads) {
   fabric.get_node(kGateway).outage = {get_time(5), kMaxTimestamp};

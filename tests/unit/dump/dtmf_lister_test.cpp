@@ -117,6 +117,19 @@ TEST_F(DtmfCallTest, MatchesDigitsThatAGatewayQueues) {
   EXPECT_THAT(list_events(), testing::ElementsAre("1 100", "1 100", "2 100", "2 100", "2 100"));
 }
 
+TEST_F(DtmfCallTest, MarkerBitSeparatesEqualDigitsWithOneTimestamp) {
+  for (int index = 0; index < 12; ++index) {
+    std::string packet = make_rtp_payload(0, 0).substr(0, kRtpFixedHeaderSize);
+    packet[1] = static_cast<char>(index % 3 == 0 ? 96 | 0x80 : 96);
+    packet[3] = static_cast<char>(index);
+    packet += encode_event(index < 6 ? 1 : 0, index % 3 != 0, index % 3 == 0 ? 160 : 320);
+    // The second copy follows the start of the next digit.
+    for (const Duration delay : {0, 70})
+      call.send_packet(2, 3, kSecond + (index * 20 + delay) * kMillisecond, packet);
+  }
+  EXPECT_THAT(list_events(), testing::ElementsAre("1 40", "1 40", "0 40", "0 40"));
+}
+
 TEST_F(DtmfCallTest, RepeatedEndPacketsWithNewTimestampsAreOneEvent) {
   for (const uint32_t index : {50, 51, 52, 60, 61, 62}) {
     std::string packet = make_rtp_payload(0, index).substr(0, kRtpFixedHeaderSize);

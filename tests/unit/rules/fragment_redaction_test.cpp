@@ -2,8 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "rules/pause_tracker.h"
-
 namespace callcap {
 namespace {
 
@@ -30,6 +28,7 @@ class FragmentRedactionTest : public testing::Test {
     }
     fragment.payloads = SharedBytes(bytes);
     emitted.content = serialize_fragment(fragment);
+    emitted.get_fact().set_slice(kSlice);
     emitted.get_fact().set_last_packet_offset(track.packets.back().time_offset);
     emitted.get_fact().set_last_media_offset(track.packets.back().time_offset);
   }
@@ -44,38 +43,23 @@ class FragmentRedactionTest : public testing::Test {
 
 TEST_F(FragmentRedactionTest, HeadersKeepNoPayloadByteOrChecksum) {
   set_payloads({"early media", "speech"});
-  redact_fragment(emitted, fragment, {.recording = pb::Rule::HEADERS}, {}, 0);
+  redact_fragment(emitted, {.recording = pb::Rule::HEADERS});
   EXPECT_EQ(get_stored_payloads(), std::string(fragment.payloads.size(), '\0'));
   EXPECT_EQ(parse_fragment(emitted.content)->tracks[0].packets[0].udp_checksum, 0);
 }
 
 TEST_F(FragmentRedactionTest, SignalingLeavesNothingOfARelayToStore) {
   set_payloads({"speech"});
-  redact_fragment(emitted, fragment, {.recording = pb::Rule::SIGNALING}, {}, 0);
+  redact_fragment(emitted, {.recording = pb::Rule::SIGNALING});
   EXPECT_EQ(emitted.get_size(), 0u);
   EXPECT_EQ(emitted.get_fact().location().content(), pb::BlockLocation::SIGNALING);
 }
 
 TEST_F(FragmentRedactionTest, PauseErasesOnlyItsOwnPackets) {
   set_payloads({"before", "card", "number", "after"});
-  redact_fragment(emitted, fragment, {}, RangeSet({kStart + 1, kStart + 3 * kSecond}), 1);
+  redact_fragment(emitted, {.pauses = RangeSet({kStart + 1, kStart + 3 * kSecond})});
   EXPECT_EQ(get_stored_payloads(), "before" + std::string(10, '\0') + "after");
   EXPECT_THAT(emitted.get_fact().not_recorded().ShortDebugString(), HasSubstr("start_index: 1 end_index: 3"));
-}
-
-TEST_F(FragmentRedactionTest, CallWithMissedFragmentsCountsAsPausedUntilItsResumeCommand) {
-  set_payloads({"speech", std::string("\x0a\x8a\0\1", 4), std::string("\x08\x8a\0\1", 4), "speech"});
-  emitted.origin.recording = std::make_shared<RecordingEvidence>(RecordingEvidence{.call_start = {1, 1}});
-  pb::Rule rule;
-  rule.set_pause_dtmf("*7");
-  rule.set_resume_dtmf("*8");
-  PauseTracker complete;
-  complete.add_fragment(rule, emitted, fragment, /*known_since=*/0);
-  EXPECT_TRUE(complete.get_pauses(rule, emitted).is_empty());
-  PauseTracker restarted;
-  restarted.add_fragment(rule, emitted, fragment, /*known_since=*/2);
-  EXPECT_THAT(restarted.get_pauses(rule, emitted).get_ranges(),
-              testing::ElementsAre(TimeRange{kStart, kStart + 2 * kSecond}));
 }
 
 }  // namespace

@@ -28,8 +28,7 @@ class RuleSetTest : public testing::Test {
   RuleSet rules;
   RecordingEvidence evidence{.selectors = {{Kind::kNumber, "02079460000", 0, kStart}},
                              .is_confirmed = true,
-                             .call_start = {kStart, kStart},
-                             .commands_known_until = kStart + kMinute};
+                             .call_start = {kStart, kStart}};
 };
 
 TEST_F(RuleSetTest, RuleThatRecordsLeastApplies) {
@@ -77,10 +76,47 @@ TEST_F(RuleSetTest, CallWhosePauseMayBeMissedLosesItsPayloads) {
   const RecordingEvidence original = evidence;
   evidence.is_encrypted = true;
   EXPECT_TRUE(decide_recording().is_uncertain);
-  (evidence = original).commands_known_until = kStart;
+  (evidence = original).sip_commands.known_until = kStart;
+  EXPECT_TRUE(decide_recording().is_uncertain);
+  (evidence = original).rtp_commands.known_until = kStart;
   EXPECT_TRUE(decide_recording().is_uncertain);
   (evidence = original).selectors[0].stale_since = rule.created_at();
   EXPECT_TRUE(decide_recording().is_uncertain);
+}
+
+class PauseRangeTest : public RuleSetTest {
+ protected:
+  PauseRangeTest() {
+    pb::Rule rule = make_rule("+442079460000", pb::Rule::ALL);
+    rule.set_pause_dtmf("*7");
+    rule.set_resume_dtmf("*8");
+    rules.add_rule(rule);
+  }
+
+  RecordingSelector& add_command(std::string_view digits, Timestamp time) {
+    return evidence.selectors.emplace_back(
+        RecordingSelector{Kind::kCommand, "", make_dtmf_key(digits), time});
+  }
+  std::vector<TimeRange> list_pauses() const { return decide_recording().pauses.get_ranges(); }
+};
+
+TEST_F(PauseRangeTest, LossCountsAsAPauseUntilAResumeCommandAfterIt) {
+  evidence.rtp_commands.losses = {{10 * kSecond, 20 * kSecond}};
+  add_command("*8", 15 * kSecond);
+  add_command("*8", 30 * kSecond);
+  EXPECT_THAT(list_pauses(), testing::ElementsAre(TimeRange{10 * kSecond, 30 * kSecond}));
+}
+
+TEST_F(PauseRangeTest, CommandOfAnUndecidedStreamOnlyPauses) {
+  add_command("*7", 10 * kSecond).is_uncertain = true;
+  add_command("*8", 20 * kSecond).is_uncertain = true;
+  EXPECT_THAT(list_pauses(), testing::ElementsAre(TimeRange{10 * kSecond, kMaxTimestamp}));
+}
+
+TEST_F(PauseRangeTest, PauseLastsUntilTheLastHopHasTheResumeCommand) {
+  add_command("*7", 10 * kSecond);
+  for (const int second : {20, 21, 25}) add_command("*8", second * kSecond);
+  EXPECT_THAT(list_pauses(), testing::ElementsAre(TimeRange{10 * kSecond, 21 * kSecond}));
 }
 
 TEST_F(RuleSetTest, StaleFilterPassesEverySelector) {

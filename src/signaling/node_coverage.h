@@ -1,0 +1,28 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <string>
+
+#include "sip_input/hep_coverage.h"
+
+namespace callcap {
+
+// The times for which a node has read its traffic, and has reported the selectors in it to this node.
+struct NodeCoverage {
+  Timestamp watermark = 0;
+  LossHistory lost_updates;
+  // These three are as in pb::CaptureLosses.
+  LossHistory signaling_losses;
+  LossHistory media_losses;
+  LossHistory decryption_losses;
+  HepCoverageBySender hep_coverage;
+
+  void serialize(auto& archive) {
+    archive(watermark, lost_updates, signaling_losses, media_losses, decryption_losses, hep_coverage);
+  }
+};
+
+using CoverageFinder = absl::FunctionRef<const NodeCoverage&(const std::string& node)>;
+
+}  // namespace callcap
