@@ -38,14 +38,14 @@ void add_formats(std::string_view rtp_maps, EventFormats& formats) {
 
 }  // namespace
 
-void DigitMonitor::set_enabled(bool is_enabled) {
-  if (!is_enabled) return size_limits_.fill(0);
+void DigitMonitor::set_enabled(bool enables) {
+  if (!enables) return size_limits_.fill(0);
   for (uint16_t& limit : std::span(size_limits_).subspan(kFirstDynamicPayloadType))
     limit = std::max(limit, kUnnamedEventSizeLimit);
 }
 
 void DigitMonitor::add_payload_types(std::string_view rtp_maps) {
-  if (size_limits_.back() == 0) return;
+  if (!is_enabled()) return;
   EventFormats formats;
   add_formats(rtp_maps, formats);
   for (size_t type = 0; type < size_limits_.size(); ++type) {

@@ -18,7 +18,8 @@ class DigitMonitor {
   explicit DigitMonitor(const EngineState& state) : state_(state) {}
 
   // Call it before the other functions, and after each change.
-  void set_enabled(bool is_enabled);
+  void set_enabled(bool enables);
+  bool is_enabled() const { return size_limits_.back() != 0; }
   // Notes the payload types in the Binding::rtp_maps of any call.
   void add_payload_types(std::string_view rtp_maps);
   // `size` is that of the bytes after the fixed RTP header.

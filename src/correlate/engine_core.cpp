@@ -330,6 +330,8 @@ bool EngineCore::log_discard(const StreamKey& key) {
 
 void EngineCore::update_recording_evidence() {
   const SelectorFilter& filter = tracker_->get_selector_filter();
+  if (filter.has_commands() && !digits_.is_enabled())
+    members_.get_local_coverage().digits_decoded_since = state_.now;
   digits_.set_enabled(filter.has_commands());
   if (const TimeRange loss = digits_.assign_digits(*tracker_); !loss.is_empty())
     members_.get_local_coverage().media_losses.add_range(loss);

@@ -17,9 +17,10 @@ struct NodeCoverage {
   LossHistory media_losses;
   LossHistory decryption_losses;
   HepCoverageBySender hep_coverage;
+  Timestamp digits_decoded_since = 0;  // In RTP. It is known only for this node.
 
   void serialize(auto& archive) {
-    archive(watermark, lost_updates, signaling_losses, media_losses, decryption_losses, hep_coverage);
+    archive(watermark, lost_updates, signaling_losses, media_losses, decryption_losses, hep_coverage, digits_decoded_since);
   }
 };
 

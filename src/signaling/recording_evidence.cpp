@@ -157,8 +157,12 @@ std::shared_ptr<RecordingEvidence> make_recording_evidence(const TrackerState& s
   }
   const bool is_selection_known = selection.is_confirmed && range.end <= evidence.selectors_known_until;
   if (!selection.has_selectors() && (is_selection_known || !filter.needs_confirmation())) return nullptr;
-  if (is_pausable)
+  if (is_pausable) {
     builder.wait_for_commands(evidence.rtp_commands, find_uncertain_command(selection.selectors, range));
+    // The call can be older than the node's filter, or than its upgrade from a release that saved no pause.
+    const TimeRange undecoded_times = {leg->call_start, find_coverage(state.options.node).digits_decoded_since};
+    if (!undecoded_times.is_empty()) evidence.rtp_commands.losses.push_back(undecoded_times);
+  }
   if (is_pausable && std::ranges::all_of(selection.members, &CallMember::is_media)) {
     // No SIP node has joined yet, or they run a release that names no members.
     evidence.sip_commands.known_until = leg->has_sip ? state.now : 0;

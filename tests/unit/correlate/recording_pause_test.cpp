@@ -348,6 +348,22 @@ TEST(PauseTest, MediaLossOfAnotherNodeCountsAsAPauseUntilTheNextCommand) {
               AllOf(Contains(Lt(15)), Contains(Gt(31)), Each(AnyOf(Lt(15), Ge(resume_time)))));
 }
 
+TEST(PauseTest, CallCountsAsPausedIfItsNodeBeginsToDecodeDigitsLater) {
+  PaymentCall payment;
+  SelectorFilter filter = payment.rules.make_filter();
+  filter.command_keys.clear();
+  filter.dtmf_commands.clear();
+  payment.fabric.get_node(kRelay).engine->set_selector_filter(filter);
+  payment.start_call(10);
+  payment.send_digits(12, kPauseDigits, Transport::kRtpToRelay);
+  const double resume_time = payment.send_digits(24, kResumeDigits, Transport::kRtpToRelay);
+  payment.end_call(32);
+  payment.fabric.run_until(14);
+  set_rules(payment.fabric, payment.rules);
+  payment.fabric.run_until(50);
+  EXPECT_THAT(payment.list_times(kRelay).stored, AllOf(Not(IsEmpty()), Each(Ge(resume_time))));
+}
+
 TEST(PauseTest, CheckpointHasTheDigitsOfAnIncompleteCommand) {
   PaymentCall payment;
   payment.start_call(10);
