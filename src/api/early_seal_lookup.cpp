@@ -37,12 +37,11 @@ Task<bool> request_completions(NodeContext& context, pb::Manifest::EarlySealWait
   co_return are_accepted;
 }
 
-// Unless `is_urgent`, the request follows the regular cut of the last packet's slice, so that no packet is
-// stored twice.
-Timestamp get_request_time(const pb::CompletionRequest& request, bool is_urgent) {
+// A sniffer accepts a request only after the regular cut of the last packet's slice.
+Timestamp get_request_time(const pb::CompletionRequest& request) {
   const Timestamp cut_time =
-      get_slice_start(get_slice(request.until() - kCleanEndSilence + kTrailMargin) + 1) + kAttributionDelay;
-  return is_urgent ? request.until() + kTrailMargin : cut_time + kTrailMargin;
+      get_slice_start(get_slice(request.until() - kCleanEndSilence) + 1) + kAttributionDelay;
+  return cut_time + kTrailMargin;
 }
 
 // Returns false, and leaves `manifest` as it is, unless the lookup gives one call.
@@ -62,7 +61,7 @@ Task<pb::Manifest> request_early_seal(NodeContext& context, IndexClient& index, 
   std::string accepted_request;
   while (manifest.has_early_seal_wait() && loop.get_monotonic_time() < deadline) {
     const pb::Manifest::EarlySealWait& wait = manifest.early_seal_wait();
-    const Duration delay = get_request_time(wait.request(), is_urgent) - context.clock.get_time();
+    const Duration delay = get_request_time(wait.request()) - context.clock.get_time();
     if (delay > 0 && (!is_urgent || loop.get_monotonic_time() + delay >= deadline)) break;
     if (delay > 0) co_await sleep_for(loop, delay);
     // A sniffer also refuses for a moment, as while it cuts a slice.

@@ -19,6 +19,7 @@
 #include "manifest/early_seal.h"
 #include "manifest/manifest_json.h"
 #include "manifest/media_expiry.h"
+#include "manifest/timeouts.h"
 #include "protocol/pasted_text.h"
 #include "records/conversions.h"
 
@@ -88,7 +89,10 @@ HttpResponse report_not_yet_sealed(const HttpRequest& http, pb::Manifest manifes
                               format_time(manifest.end()))
                 : "the call is not yet sealed: it is in progress and is sealed within 60 s of its end";
   Duration delay = has_ended ? manifest.end() + kShortestSealDelay - now : kMaxRetryDelay;
-  const bool may_seal_early = has_ended ? manifest.has_early_seal_wait() : http.has_preference("early-seal");
+  // Records that are yet to be published can make an end clean.
+  const bool may_seal_early =
+      manifest.has_early_seal_wait() ||
+      (http.has_preference("early-seal") && (!has_ended || now < manifest.end() + kMaxPublishLag));
   if (may_seal_early && !http.has_preference("final-seal")) delay = 0;
   HttpResponse response = make_json_response(body, 409);
   response.headers["Retry-After"] = std::to_string(std::clamp(delay, kSecond, kMaxRetryDelay) / kSecond);

@@ -9,6 +9,7 @@ using enum Reuse;
 Reuse decide_reuse(const CommandEvidence& evidence) {
   using Session = CommandEvidence::Session;
   using Dialog = CommandEvidence::Dialog;
+  if (evidence.follows_private_session) return kOtherCall;
   if (evidence.command == CommandEvidence::Command::kOther || evidence.dialog == Dialog::kAwaitsOffer)
     return kSameCall;
   const bool is_open = evidence.session == Session::kOpen;
@@ -17,7 +18,8 @@ Reuse decide_reuse(const CommandEvidence& evidence) {
   if (evidence.dialog == Dialog::kEnded || (evidence.dialog == Dialog::kEndedElsewhere &&
                                             (!is_open || (is_first_offer && evidence.follows_pause))))
     return kOtherCall;
-  if (evidence.session == Session::kDeletedAfterAnswer)
+  if (evidence.session == Session::kDeletedAfterAnswer ||
+      evidence.command == CommandEvidence::Command::kRepeatedOffer)
     return evidence.lacks_session_records ? kOtherCall : kUndecided;
   if (evidence.lacks_session_records) return kSameCall;
   if (evidence.dialog == Dialog::kOpen) return evidence.follows_pause ? kUndecided : kSameCall;
@@ -27,8 +29,13 @@ Reuse decide_reuse(const CommandEvidence& evidence) {
 }
 
 Reuse decide_reuse(std::span<const Instance> call, const SessionStart& session) {
-  // A command with a callee's tag can answer the offer of the previous session.
-  if (call.empty()) return session.previous_start == 0 || session.tag_hash != 0 ? kSameCall : kUndecided;
+  if (call.empty()) {
+    // If two linked sessions are of one call, their links join them again.
+    if (session.follows_link && (session.has_link || session.repeats_tag)) return kOtherCall;
+    // A command with a callee's tag can answer the offer of the previous session.
+    const bool may_be_answer = session.tag_hash != 0 && !session.repeats_tag;
+    return session.previous_start == 0 || may_be_answer ? kSameCall : kUndecided;
+  }
   const auto has_session = [&](const Instance& instance) {
     // Routing can delay the first offer of a call.
     const Duration max_delay =

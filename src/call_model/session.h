@@ -15,6 +15,7 @@ struct CommandEvidence {
     kOther,
     kFirstOffer,     // An offer without a callee tag.
     kUnknownCallee,  // An offer or answer with a new callee tag, which answers no known offer.
+    kRepeatedOffer,  // An offer after a deletion, with the two tags of that session's first offer.
   };
   // Of the leg's latest session.
   enum class Session : uint8_t { kNone, kOpen, kDeleted, kDeletedAfterAnswer };
@@ -27,6 +28,8 @@ struct CommandEvidence {
   bool follows_pause = false;  // The last message that can cause it is older than kMaxFailoverDelay.
   // The node publishes nothing for the leg, or its own LegRecord describes each session.
   bool lacks_session_records = false;
+  // The command is an offer, and the controller has finished a session whose Call-ID is that of no SIP leg.
+  bool follows_private_session = false;
 };
 
 // With kUndecided, the command starts a session that the index assigns to a call.
@@ -37,6 +40,9 @@ struct SessionStart {
   Timestamp time = 0;
   uint32_t tag_hash = 0;         // Of the callee's tag in its first command, or 0.
   Timestamp previous_start = 0;  // Of the previous session of the call, or 0.
+  bool repeats_tag = false;      // The previous session began with `tag_hash` too.
+  bool follows_link = false;     // The controller has linked the previous session to a SIP leg.
+  bool has_link = false;         // It has linked this one.
   bool has_other_leg =
       false;  // A node is an endpoint of the leg, and has linked it to another, as a B2BUA does.
 };

@@ -132,6 +132,10 @@ class AttemptGroup {
                       const BodyPrefix& body, Status status) {
     const std::lock_guard lock(mutex_);
     if (status.ok() && response.status == 200 && body != delivered_) status = absl::AbortedError("");
+    // Another node's refusal can have been decided before the seal of the revision that is being delivered.
+    if (status.ok() && response.status != 200 && response.status < 500 && delivered_.size != 0)
+      status =
+          absl::FailedPreconditionError(fmt::format("HTTP status {} during the download", response.status));
     if (!status.ok()) {
       failures_.push_back(fmt::format("{}: {}", response.url,
                                       absl::IsAborted(status)

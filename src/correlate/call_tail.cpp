@@ -1,7 +1,5 @@
 #include "correlate/call_tail.h"
 
-#include "records/timeouts.h"
-
 namespace callcap {
 namespace {
 
@@ -46,7 +44,7 @@ std::optional<std::vector<StreamId>> list_silent_streams(const EngineState& stat
       } else if (const CallReference& call = range.verdict.get_call(); is_listed_call(call, legs)) {
         // The packets of a pinned stream can be deferred.
         if (stream.is_pinned || !range.verdict.is_captured() || std::ranges::count(legs, call.leg) == 0 ||
-            stream.get_last_packet_time(index) > state.now - kCleanEndSilence)
+            stream.get_last_packet_time(index) >= start)
           return std::nullopt;
         is_own = true;
       }

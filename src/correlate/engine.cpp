@@ -280,8 +280,8 @@ bool Engine::has_unpublished_leg(uint64_t call_id_hash) const {
   return implementation_->get_tracker().has_unpublished_leg(call_id_hash);
 }
 
-std::optional<CallTail> Engine::copy_call_tail(std::span<const LegId> legs) const {
-  return implementation_->copy_call_tail(legs);
+std::optional<CallTail> Engine::copy_call_tail(std::span<const LegId> legs, TimeRange call_range) const {
+  return implementation_->copy_call_tail(legs, call_range);
 }
 
 std::vector<SharedBytes> Engine::take_log_batch() { return implementation_->get_log().take_batch(); }

@@ -61,11 +61,10 @@ struct EngineOutput {
   Timestamp state_start = 0;
 };
 
-// With the earlier output, this has every packet of one call before `end`.
+// The earlier output has every packet of one call before `end`.
 struct CallTail {
   Timestamp end = 0;
-  std::vector<EmittedFragment> fragments;
-  std::vector<pb::Record> records;  // Of its streams.
+  std::vector<pb::Record> records;  // Of its streams. The engine has yet to emit them.
 };
 
 struct EngineStatistics {
@@ -131,10 +130,10 @@ class Engine {
   EngineStatistics get_statistics() const;
   // As Tracker::has_unpublished_leg.
   bool has_unpublished_leg(uint64_t call_id_hash) const;
-  // Returns a copy of what is buffered of the call with `legs`, or nothing unless it has ended cleanly on
-  // this node. Call it directly after take_output. It changes no state and no later output, so it is not
-  // logged.
-  std::optional<CallTail> copy_call_tail(std::span<const LegId> legs) const;
+  // Returns nothing unless the call with `legs` has ended cleanly on this node, and all its packets are cut.
+  // `call_range` excludes the earlier and later calls with those legs.
+  // Call it directly after take_output. It changes no state and no later output, so it is not logged.
+  std::optional<CallTail> copy_call_tail(std::span<const LegId> legs, TimeRange call_range) const;
 
   // Returns the compact encoding of all inputs since the previous call, as pieces to concatenate. A new
   // engine retains nothing for it until the first call, so call it once before the first checkpoint.

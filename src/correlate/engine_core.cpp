@@ -600,7 +600,7 @@ EngineOutput EngineCore::take_output() {
   return std::exchange(state_.output, {});
 }
 
-std::optional<CallTail> EngineCore::copy_call_tail(std::span<const LegId> legs) {
+std::optional<CallTail> EngineCore::copy_call_tail(std::span<const LegId> legs, TimeRange call_range) {
   const TimeRange range = {complete_until_, state_.now + 1};
   if (filters_.may_report_gap(range) || shared_addresses_.may_report_loss(range)) return std::nullopt;
   // A recording rule examines each packet once, in the order of the slices.
@@ -611,12 +611,10 @@ std::optional<CallTail> EngineCore::copy_call_tail(std::span<const LegId> legs) 
   };
   if (!std::ranges::all_of(legs, is_clean)) return std::nullopt;
   const std::optional<std::vector<StreamId>> streams = list_silent_streams(state_, legs, range.start);
-  if (!streams) return std::nullopt;
-  auto fragments = cutter_.copy_fragments(legs, *streams, log_, state_.now);
-  if (!fragments) return std::nullopt;
-  CallTail tail{state_.now, *std::move(fragments)};
+  if (!streams || cutter_.has_signaling(legs)) return std::nullopt;
+  CallTail tail{state_.now};
   for (const StreamId id : *streams)
-    std::ranges::move(reporter_.preview_records(*state_.streams.find_stream(id), legs),
+    std::ranges::move(reporter_.preview_records(*state_.streams.find_stream(id), legs, call_range),
                       std::back_inserter(tail.records));
   return tail;
 }

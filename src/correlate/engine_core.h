@@ -43,7 +43,7 @@ class EngineCore {
   // Returns the packets that add_observations dropped to stay within limits.
   std::optional<CaptureLoss> take_overload_loss() { return std::exchange(overload_loss_, {}); }
   EngineStatistics get_statistics() const;
-  std::optional<CallTail> copy_call_tail(std::span<const LegId> legs);
+  std::optional<CallTail> copy_call_tail(std::span<const LegId> legs, TimeRange call_range);
 
   // The state excludes the options.
   DeferredBytes take_snapshot() const;

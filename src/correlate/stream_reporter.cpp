@@ -215,12 +215,15 @@ void StreamReporter::report_unsignaled_receiver(const Stream& stream, size_t ran
       TimeRange{range.start - kTimeTolerance, stream.get_last_packet_time(range_index) + kTimeTolerance});
 }
 
-std::vector<pb::Record> StreamReporter::preview_records(Stream stream, std::span<const LegId> legs) {
+std::vector<pb::Record> StreamReporter::preview_records(Stream stream, std::span<const LegId> legs,
+                                                        TimeRange call_range) {
   std::vector<pb::Record> output = std::exchange(state_.output.records, {});
   for (size_t index = 0; index < stream.ranges.size(); ++index) {
     while (stream.merge_next_range(index)) continue;
     const StreamRange& range = stream.ranges[index];
-    if (!range.is_reported && std::ranges::count(legs, range.verdict.get_call().leg) != 0)
+    const CallReference& call = range.verdict.get_call();
+    if (!range.is_reported && std::ranges::count(legs, call.leg) != 0 && range.start >= call_range.start &&
+        call.call_start < call_range.end)
       report_range(stream, index);
   }
   return std::exchange(state_.output.records, std::move(output));

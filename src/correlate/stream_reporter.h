@@ -16,7 +16,7 @@ class StreamReporter {
   // Emits the StreamRecord of a range if a call captures it.
   void report_range(const Stream& stream, size_t range_index);
   // Returns the records that the ranges of `stream` will get for `legs` if it has no further packet.
-  std::vector<pb::Record> preview_records(Stream stream, std::span<const LegId> legs);
+  std::vector<pb::Record> preview_records(Stream stream, std::span<const LegId> legs, TimeRange call_range);
   // Emits the events that have ended, or all events if `is_final`.
   void report_events(bool is_final);
 

@@ -36,7 +36,6 @@ struct FragmentOrigin {
   std::vector<SrtpKey> srtp_keys;  // Those in the signaling of the fragment, the latest first.
   std::shared_ptr<const RecordingEvidence> recording;  // Null if no rule can apply.
   StoragePolicy policy;
-  bool is_urgent = false;  // A lookup waits for it, so it is encoded without the rest of its slice.
 };
 
 }  // namespace callcap

@@ -122,7 +122,7 @@ bool is_window_published(const Call& call, const CallEnd& end, const CoverageTab
 
 bool is_ready_to_seal(const Call& call, const CallEnd& end, const CoverageSnapshot& coverage,
                       const CoverageTable& table) {
-  if (call.find_refusal()) return false;
+  if (call.is_refused()) return false;
   // Coverage that is missing on unsettled replicas may be missing only because the index was down.
   if (is_past_seal_timeout(call, end, coverage) && !(call.get_shards() & ~coverage.rows.settled_shards))
     return true;
@@ -406,7 +406,7 @@ void complete_evaluation(const RowSet& legs, Call& call, const CoverageSnapshot&
   };
   if (may_have_lost_rows(legs, write_times, call) && !is_unchanged()) add_row_loss_gap(call, arena);
   if (scope == ManifestScope::kFinalCalls && sealed_at == 0 && !result.is_newly_sealed &&
-      !call.find_refusal()) {
+      !call.is_refused()) {
     result.manifest.set_state(pb::Manifest::NOT_YET_SEALED);
   } else {
     result.manifest =
@@ -430,11 +430,16 @@ void complete_evaluation(const RowSet& legs, Call& call, const CoverageSnapshot&
 
 // Only a lookup seals a call early. Everything else that depends on a seal waits for the final one.
 void add_early_seal(const EarlySeals& seals, const Call& call, const CoverageSnapshot& coverage,
-                    ManifestScope scope, EvaluatedCall& result) {
+                    ManifestScope scope, CallEvaluation& evaluation, EvaluatedCall& result) {
   pb::Manifest& manifest = result.manifest;
   if (scope != ManifestScope::kPossibleGaps || manifest.state() != pb::Manifest::NOT_YET_SEALED) return;
-  if (std::optional<pb::Record> seal = seals.add_early_revision(
-          call, result.end, coverage.timelines.get_table(get_timeline(call)), coverage.time, manifest))
+  const CoverageTable& table = coverage.timelines.get_table(get_timeline(call));
+  const auto awaits_other_node = [&] {
+    require_coverage(call, list_sniffers(call, coverage, result.end.time), coverage, evaluation);
+    return evaluation.needs_coverage || has_unlisted_silent_node(call, table, manifest);
+  };
+  if (std::optional<pb::Record> seal =
+          seals.add_early_revision(call, result.end, table, coverage.time, awaits_other_node, manifest))
     result.required_writes.push_back(make_record_row(*std::move(seal)));
 }
 
@@ -561,6 +566,7 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
   const EarlySeals early_seals(records);
   const Timestamp removal_horizon = find_latest_horizon(records, retention_horizon) - kMinRemovalDelay;
   for (Call& call : assemble_calls(std::move(records), removal_horizon)) {
+    call.has_early_seal = early_seals.has_seal(call);
     EvaluatedCall result{.status = check_call_rows(legs, call),
                          .nodes = call.get_nodes(),
                          .shards = call.get_shards(),
@@ -585,7 +591,7 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
       require_coverage(call, result.nodes, coverage, evaluation);
       if (!list_unmatched_refer_times(call).empty())
         require_coverage(call, list_sniffers(call, coverage, call.get_start()), coverage, evaluation);
-      const bool lists_possible_gaps = scope == ManifestScope::kPossibleGaps && !call.find_refusal();
+      const bool lists_possible_gaps = scope == ManifestScope::kPossibleGaps && !call.is_refused();
       if (lists_possible_gaps)
         require_coverage(call, select_sniffers(call, coverage, 0).nodes, coverage, evaluation);
       // Past retention, a replica has only the coverage that its own kept legs need.
@@ -602,7 +608,7 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
           awaits_signaling(call, result, evaluation.calls, coverage))
         continue;
       set_keep_state(call, result.manifest);
-      if (!evaluation.needs_coverage) add_early_seal(early_seals, call, coverage, scope, result);
+      if (!evaluation.needs_coverage) add_early_seal(early_seals, call, coverage, scope, evaluation, result);
       // A seal on the timeout needs the state of the replicas of all the call's shards.
       evaluation.needs_coverage |= !result.is_final() && is_past_seal_timeout(call, result.end, coverage) &&
                                    (result.shards & ~coverage.requested_shards);

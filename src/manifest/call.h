@@ -51,6 +51,7 @@ enum class NodeSelection {
 struct Call {
   std::vector<CallLeg> legs;  // The root first, and then by start.
   bool has_deleted_leg = false;
+  bool has_early_seal = false;  // See EarlySeals::has_seal.
   // If not 0, the legs are the remainder of a deleted call, whose tombstones erase records up to this time.
   Timestamp deletion_end = 0;
   Timestamp deletion_link_time = 0;  // Of the last link that joins the legs to a deleted call.
@@ -77,6 +78,9 @@ struct Call {
   const CallLeg& find_dialog_root(const CallLeg& leg) const;
   // The earliest ShedRecord, except those of legs that joined the call after it was answered. Null if none.
   const pb::Record* find_refusal() const;
+  // True if the call is `not_captured` unless it has a final seal. After any seal, a refusal only gives a
+  // gap.
+  bool is_refused() const { return !has_early_seal && find_refusal(); }
   // False if `leg` is the only use of its LegId in the call.
   bool has_other_use(const CallLeg& leg) const;
   // True if no node saw the first INVITE of the root leg.

@@ -90,6 +90,12 @@ std::vector<const pb::Record*> EarlySeals::list_records(const CallLeg& leg) cons
   return records;
 }
 
+bool EarlySeals::has_seal(const Call& call) const {
+  return std::ranges::any_of(call.legs, [&](const CallLeg& leg) {
+    return std::ranges::any_of(list_records(leg), &pb::Record::has_early_seal);
+  });
+}
+
 std::optional<pb::EarlySealRecord> EarlySeals::find_seal(const Call& call) const {
   const auto get_rank = [](const pb::EarlySealRecord& seal) {
     return std::tuple(seal.complete_until(), -seal.sealed_at(), std::string_view(seal.revision()));
@@ -127,7 +133,9 @@ pb::Manifest EarlySeals::build_revision(Call call, CoverageTable coverage, const
       const pb::CompletionRecord* completion = find_completion(leg, node, until);
       if (!completion) continue;
       entries.insert(entries.end() - 1, completion->coverage());
-      for (const pb::Record& record : completion->records()) leg.records.push_back(&record);
+      for (const pb::Record& record : completion->records()) {
+        if (leg.scope.contains(get_scope_time(record))) leg.records.push_back(&record);
+      }
     }
   }
   // The time of a seal tells which coverage is overdue. None is missing here for lack of time.
@@ -154,6 +162,7 @@ void EarlySeals::describe_final_seal(const Call& call, pb::Manifest& manifest) c
 
 std::optional<pb::Record> EarlySeals::add_early_revision(const Call& call, const CallEnd& end,
                                                          const CoverageTable& coverage, Timestamp now,
+                                                         const std::function<bool()>& awaits_other_node,
                                                          pb::Manifest& manifest) const {
   if (const std::optional<pb::EarlySealRecord> seal = find_seal(call)) {
     *manifest.mutable_early_revision() = build_revision(call, coverage, *seal, manifest);
@@ -177,7 +186,7 @@ std::optional<pb::Record> EarlySeals::add_early_revision(const Call& call, const
   seal.set_complete_until(until);
   pb::Manifest revision = build_revision(call, coverage, seal, manifest);
   // A gap can also be coverage that is about to arrive, so the wait continues.
-  if (!revision.gaps().empty()) return std::nullopt;
+  if (!revision.gaps().empty() || awaits_other_node()) return std::nullopt;
   seal.set_revision(revision.revision());
   manifest.clear_early_seal_wait();
   *manifest.mutable_early_revision() = std::move(revision);

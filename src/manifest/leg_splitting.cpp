@@ -172,14 +172,27 @@ struct Boundary {
   Timestamp time = 0;
 };
 
-// `sessions` precede that in `record`.
+// True if a controller has linked a session of the leg with `records` to a SIP leg in `range`.
+bool has_session_link(RecordSpan records, const TimeRange& range) {
+  return std::ranges::any_of(records, [&](const pb::Record* record) {
+    return record->has_link() && record->link().relation() == pb::LinkRecord::PARENT &&
+           record->link().evidence() == "relay_session" && range.contains(record->time());
+  });
+}
+
+// `sessions` precede that in `record`. `records` are all those of the LegId.
 Boundary find_session_boundary(const CallLeg& leg, const pb::Record& record, RecordSpan sessions,
-                               bool has_link) {
+                               RecordSpan records, bool has_link) {
   SessionStart session{record.time(), record.expectation().first_tag_hash()};
   // The controller and the relay can both report a session.
   for (const pb::Record* other : sessions) {
-    if (leg.scope.contains(other->time()) && other->time() < record.time() - kMaxFailoverDelay)
-      session.previous_start = other->time();
+    if (!leg.scope.contains(other->time()) || other->time() >= record.time() - kMaxFailoverDelay) continue;
+    session.previous_start = other->time();
+    session.repeats_tag = session.tag_hash != 0 && other->expectation().first_tag_hash() == session.tag_hash;
+  }
+  if (leg.states.empty() && session.previous_start != 0) {
+    session.follows_link = has_session_link(records, {leg.scope.start, session.time - kScopeMargin});
+    session.has_link = has_session_link(records, {session.time - kScopeMargin, session.time + kMaxOfferLead});
   }
   std::vector<Instance> instances;
   for (const pb::Record* state : leg.states) instances.push_back(read_instance(*state));
@@ -340,7 +353,7 @@ void split_legs(RecordSpan records, const ReversedStarts& reversed_starts, const
     const pb::ExpectationRecord& session = record->expectation();
     Boundary boundary;
     if (session.is_instance()) {
-      boundary = find_session_boundary(*leg, *record, sessions, has_link);
+      boundary = find_session_boundary(*leg, *record, sessions, records, has_link);
       if (boundary.reuse == Reuse::kUndecided && follows_shed_invite(*leg, *record, records))
         boundary.reuse = Reuse::kSameCall;
     } else if (const auto start =

@@ -378,9 +378,9 @@ pb::Manifest build_manifest(const Call& call, const CallEnd& end, const Coverage
     return build_sealed_manifest(sealed_call, sealed_end, coverage, std::move(gaps), sealed_at);
   }
   pb::Manifest manifest = describe_call(call, end);
-  if (const pb::Record* refusal = call.find_refusal()) {
+  if (call.is_refused()) {
     manifest.set_state(pb::Manifest::NOT_CAPTURED);
-    *manifest.mutable_shed() = *refusal;
+    *manifest.mutable_shed() = *call.find_refusal();
   } else {
     for (pb::ManifestGap& gap : find_provisional_gaps(call, end, coverage, now))
       *manifest.add_gaps() = std::move(gap);

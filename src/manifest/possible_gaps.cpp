@@ -122,6 +122,16 @@ std::set<std::string> list_undecided_nodes(const Call& call, const pb::Manifest&
   return nodes;
 }
 
+bool has_unlisted_silent_node(const Call& call, const CoverageTable& coverage, const pb::Manifest& manifest) {
+  return std::ranges::any_of(coverage, [&](const auto& entry) {
+    const auto& [node, history] = entry;
+    return history.membership.contains(manifest.end()) && find_traffic(history) != pb::Coverage::MEDIA &&
+           !is_published_until(coverage, {node}, call.get_shards(), manifest.end()) &&
+           !get_gap_ranges(manifest.possible_gaps(), node)
+                .contains_range({manifest.end(), manifest.end() + 1});
+  });
+}
+
 void add_unread_tls_gaps(const Call& call, pb::Manifest& manifest) {
   std::map<std::pair<std::string, std::string>, RangeSet> ranges;  // By node and message.
   for (const pb::Record* record : call.get_records(pb::Record::kGap)) {

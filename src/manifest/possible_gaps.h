@@ -17,6 +17,10 @@ RangeSet find_unanswered_times(const CoverageHistory& history);
 std::set<std::string> list_undecided_nodes(const Call& call, const pb::Manifest& manifest,
                                            const CoverageTable& coverage, Timestamp now);
 
+// True if a sniffer that can have SIP has not published the end of the unsealed `manifest`, and is not yet
+// one of its possible gaps. `coverage` has all sniffers.
+bool has_unlisted_silent_node(const Call& call, const CoverageTable& coverage, const pb::Manifest& manifest);
+
 // Adds the possible gaps that the records of a sealed call state. Needs the end and the gaps of `manifest`.
 void add_unread_tls_gaps(const Call& call, pb::Manifest& manifest);
 

@@ -92,8 +92,7 @@ void start_local_binding(TrackerState& state, Leg& leg, Binding binding) {
   if (leg.local_bindings.size() >= kMaxBindingCount)
     return state.open_gap(leg, OpenGap::Kind::kLimitExceeded, binding.range.start);
   if (binding.is_shared) state.shared_bindings.emplace(binding.local, leg.id, binding.id);
-  // Unrelated calls can have equal TCP addresses.
-  if (!binding.is_tcp && binding.local.port != 0) link_by_binding(state, leg, binding);
+  add_answer_binding(state, leg, binding);
   leg.has_encrypted_media |= binding.is_encrypted;
   binding.identity = leg.get_packet_identity();
   binding.call_start = leg.call_start;

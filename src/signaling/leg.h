@@ -307,12 +307,16 @@ struct LegLinkEvidence {
   bool is_recording_session = false;
   uint8_t replaced_party = 0;  // As in pb::LegRecord.
   uint64_t failed_leg_key =
-      0;  // The LinkKey::key that names the failed first leg whose call it has continued.
+      0;                // The LinkKey::key that names the failed first leg whose call it has continued.
+  LegId media_partner;  // The first leg that a host has connected to this one, if any.
+  bool has_second_partner = false;
+  // Unless kCallId, it links this leg to `media_partner` if the two end together.
+  LinkRule partner_rule = LinkRule::kCallId;
 
   void serialize(auto& archive) {
     archive(parent_candidates, unproved_children, unmatched_keys, last_received, has_link_gap,
             sdp_origin_hash, has_constant_media, has_shared_tags, is_recording_session, replaced_party,
-            has_retry, failed_leg_key);
+            has_retry, failed_leg_key, media_partner, has_second_partner, partner_rule);
   }
 };
 

@@ -130,6 +130,7 @@ void run_leg_timers(TrackerState& state, Timestamp time) {
     if (is_publication_due && !defer_admission(state, *leg)) flush_leg(state, *leg);
     report_media_state(state, *leg);
     update_bindings(state, *leg);
+    link_by_bindings(state, *leg);
     commit_leg(state, *leg);
     state.legs.pack_idle_leg(*leg, state.now);
   }

@@ -342,9 +342,39 @@ void link_control_sessions(TrackerState& state, Leg& leg, const SipEvent& event)
   }
 }
 
+// True if `binding` has both addresses, and `leg` has its port either from a session or from a peer's SIP.
+bool is_unreported_answer(const Leg& leg, const Binding& binding) {
+  if (leg.has_sip || binding.is_tcp || binding.local.port == 0 || binding.peer.port == 0) return false;
+  if (!binding.sender.empty()) return leg.start == 0;
+  return !leg.has_outside_controller && std::ranges::none_of(leg.local_bindings, [&](const Binding& other) {
+    return !other.sender.empty() && other.local == binding.local;
+  });
+}
+
+uint64_t make_answer_key(const TrackerState& state, const Binding& binding, bool is_session) {
+  return state.make_key(is_session, binding.peer_role, binding.local, binding.peer);
+}
+
+// Returns the only leg of the other kind that has an open binding like `binding` of `leg`, or null.
+Leg* find_leg_with_answer(TrackerState& state, const Leg& leg, const Binding& binding) {
+  const bool is_session = binding.sender.empty();
+  std::vector<Leg*> others =
+      state.legs.get_link_index().find_legs(make_answer_key(state, binding, !is_session));
+  std::erase_if(others, [&](const Leg* other) {
+    return std::ranges::none_of(other->local_bindings, [&](const Binding& answer) {
+      return answer.local == binding.local && answer.peer == binding.peer &&
+             answer.sender.empty() != is_session &&
+             std::abs(answer.range.start - binding.range.start) < kOrderingMargin &&
+             is_unreported_answer(*other, answer);
+    });
+  });
+  return others.size() == 1 && others[0]->id.call_id_hash != leg.id.call_id_hash ? others[0] : nullptr;
+}
+
 void retry_child_links(TrackerState& state, const Leg& parent);
 
 void retry_link(TrackerState& state, Leg& leg) {
+  link_ended_partners(state, leg);
   if (Leg* parent = leg.parents.empty() ? resolve_parent(state, leg) : nullptr) {
     link_to_parent(state, leg, *parent, leg.parent_candidates.key);
     withdraw_candidate_gaps(state, leg);
@@ -397,29 +427,31 @@ void link_by_invite(TrackerState& state, Leg& leg, const SipEvent& event) {
   add_possible_parent(state, leg, event.hop);
 }
 
+void add_answer_binding(TrackerState& state, Leg& leg, const Binding& binding) {
+  const bool is_reported_session =
+      binding.sender.empty() &&
+      !std::ranges::all_of(leg.local_bindings, &std::string::empty, &Binding::sender);
+  if (is_reported_session || !is_unreported_answer(leg, binding)) return;
+  state.legs.get_link_index().add_key(leg, make_answer_key(state, binding, binding.sender.empty()));
+  if (find_leg_with_answer(state, leg, binding))
+    state.legs.schedule_timer(leg, state.now + kForwardingWindow);
+}
+
 // If a B2BUA's sniffer is down, its relay still has the session of one leg, and the next hop reports the same
-// answer for the other.
-void link_by_binding(TrackerState& state, Leg& leg, const Binding& binding) {
-  const bool is_session = binding.sender.empty();
-  const bool is_unreported =
-      is_session ? std::ranges::all_of(leg.local_bindings, &std::string::empty, &Binding::sender) &&
-                       !leg.has_outside_controller
-                 : leg.start == 0;
-  if (leg.has_sip || binding.peer.port == 0 || !is_unreported) return;
-  const auto make_pair_key = [&](bool is_for_session) {
-    return state.make_key(is_for_session, binding.peer_role, binding.local, binding.peer);
-  };
-  state.legs.get_link_index().add_key(leg, make_pair_key(is_session));
-  const auto is_same_answer = [&](const Binding& other) {
-    return other.local == binding.local && other.peer == binding.peer && other.sender.empty() != is_session &&
-           std::abs(other.range.start - binding.range.start) < kOrderingMargin;
-  };
-  std::vector<Leg*> others = state.legs.get_link_index().find_legs(make_pair_key(!is_session));
-  std::erase_if(
-      others, [&](const Leg* other) { return std::ranges::none_of(other->local_bindings, is_same_answer); });
-  if (others.size() != 1 || others[0]->id.call_id_hash == leg.id.call_id_hash) return;
-  const bool is_child = is_session == (binding.peer_role == DialogRole::kCaller);
-  link_legs(state, is_child ? leg : *others[0], is_child ? *others[0] : leg, get_rule_name(kRelaySession));
+// answer for the other. Two calls that follow each other on the ports look alike, until the end of the first
+// or the SIP of the second is reported.
+void link_by_bindings(TrackerState& state, Leg& leg) {
+  for (const Binding& binding : leg.local_bindings) {
+    if (!is_unreported_answer(leg, binding) ||
+        !state.legs.get_link_index().has_key(leg, make_answer_key(state, binding, binding.sender.empty())))
+      continue;
+    Leg* other = find_leg_with_answer(state, leg, binding);
+    if (!other) continue;
+    if (const Timestamp due_time = binding.range.start + kForwardingWindow; state.now < due_time)
+      return state.legs.schedule_timer(leg, due_time);
+    const bool is_child = binding.sender.empty() == (binding.peer_role == DialogRole::kCaller);
+    link_legs(state, is_child ? leg : *other, is_child ? *other : leg, get_rule_name(kRelaySession));
+  }
 }
 
 void link_replacing_leg(TrackerState& state, NodeId sender, const pb::SignalingItem& item) {

@@ -14,7 +14,9 @@ void link_to_parent(TrackerState& state, Leg& leg, Leg& parent, const LinkKey& k
 // Handles an initial INVITE before it is added to the attempts of `leg`.
 void link_by_invite(TrackerState& state, Leg& leg, const SipEvent& event);
 // Handles a new binding on this node before it is added to `leg`.
-void link_by_binding(TrackerState& state, Leg& leg, const Binding& binding);
+void add_answer_binding(TrackerState& state, Leg& leg, const Binding& binding);
+// Call it at the timer of `leg`, which add_answer_binding schedules.
+void link_by_bindings(TrackerState& state, Leg& leg);
 // Handles an item with a `replacing_leg`, which it links if this node knows the replaced dialog.
 void link_replacing_leg(TrackerState& state, NodeId sender, const pb::SignalingItem& item);
 // Links `leg` and its Leg::unproved_children if evidence has arrived that selects one of their candidates.

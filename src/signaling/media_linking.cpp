@@ -8,6 +8,9 @@
 namespace callcap::signaling {
 namespace {
 
+// The second party of a call hangs up within this time after the first.
+constexpr Duration kMaxHangUpDelay = 10 * kSecond;
+
 // True if the host that began `child` has called `parent` too, or can have received it for `child`.
 bool has_common_host(const Leg& parent, const Leg& child) {
   if (parent.get_attempts().empty() || child.get_attempts().empty()) return false;
@@ -27,11 +30,29 @@ std::pair<Leg&, Leg&> order_legs(Leg& first, Leg& second) {
   return {second, first};
 }
 
+void add_media_partners(Leg& first, Leg& second) {
+  for (const auto& [leg, partner] : {std::pair(&first, &second), std::pair(&second, &first)}) {
+    if (leg->media_partner == LegId{}) leg->media_partner = partner->id;
+    leg->has_second_partner |= leg->media_partner != partner->id;
+  }
+}
+
+// True if one of the legs can be that of a dialer's operator, which stays for further calls.
+bool may_be_operators_leg(const Leg& parent, const Leg& child) {
+  const bool is_established =
+      parent.get_answer_time() != 0 && parent.get_answer_time() < child.start - child.start_delay;
+  return !is_incoming_parent(parent, child) || (is_established && !is_caller_of(parent, child));
+}
+
 // The host that began `child` connects its media to that of `parent`.
 void link_bridged_legs(TrackerState& state, Leg& parent, Leg& child, LinkRule rule, linking::Basis basis) {
   if (child.ancestry.depth > 0 || parent.ancestry.root == child.id || !has_common_host(parent, child)) return;
   if (!is_bridged_parent(state, child, parent, basis)) return defer_link(state, child, {rule}, {&parent});
   state.link_history.add_unlinking_host(child.get_attempts().front().source_host, state.now);
+  if (may_be_operators_leg(parent, child)) {
+    if (child.media_partner == parent.id) child.partner_rule = rule;
+    return defer_link(state, child, {rule}, {&parent});
+  }
   link_to_parent(state, child, parent, {rule});
   for (Leg* leg : {&child, &parent}) commit_leg(state, *leg);
 }
@@ -55,8 +76,9 @@ void match_address_pair(TrackerState& state, Leg& leg, HostId host, const Endpoi
   const std::vector<Leg*> others = find_active_legs(state.make_key(host, received, sent));
   if (others.size() != 1 || others[0] == &leg) return;
   const auto [parent, child] = order_legs(leg, *others[0]);
-  if (child.get_attempts().front().source_host == host && !parent.has_constant_media &&
-      !child.has_constant_media)
+  if (parent.has_constant_media || child.has_constant_media) return;
+  add_media_partners(parent, child);
+  if (child.get_attempts().front().source_host == host)
     link_bridged_legs(state, parent, child, LinkRule::kDirectMedia, linking::Basis::kReference);
 }
 
@@ -98,8 +120,17 @@ void link_by_media_bridge(TrackerState& state, const MediaBridge& bridge) {
   Leg* second = state.legs.find_leg(bridge.legs[1]);
   if (!first || !second || !first->is_active() || !second->is_active()) return;
   const auto [parent, child] = order_legs(*first, *second);
+  if (bridge.basis != linking::Basis::kUnknown) add_media_partners(parent, child);
   if (state.legs.get_link_index().has_key(child, kParentlessKey))
     link_bridged_legs(state, parent, child, LinkRule::kCopiedMedia, bridge.basis);
+}
+
+void link_ended_partners(TrackerState& state, Leg& child) {
+  if (child.partner_rule == LinkRule::kCallId || child.is_active() || child.has_second_partner) return;
+  Leg* parent = state.legs.find_leg(child.media_partner);
+  if (parent && parent->has_sip && !parent->is_active() && parent->media_partner == child.id &&
+      !parent->has_second_partner && std::abs(parent->get_end() - child.get_end()) <= kMaxHangUpDelay)
+    link_to_parent(state, child, *parent, {std::exchange(child.partner_rule, LinkRule::kCallId)});
 }
 
 }  // namespace callcap::signaling

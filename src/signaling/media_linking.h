@@ -9,5 +9,7 @@ namespace callcap::signaling {
 void link_direct_media(TrackerState& state, Leg& leg, const SipEvent& event);
 // See Tracker::add_media_bridge.
 void link_by_media_bridge(TrackerState& state, const MediaBridge& bridge);
+// Makes the link that Leg::partner_rule defers, once both legs have ended without another partner.
+void link_ended_partners(TrackerState& state, Leg& child);
 
 }  // namespace callcap::signaling

@@ -453,13 +453,13 @@ bool is_bridged_parent(const TrackerState& state, const Leg& child, const Leg& p
   };
   linking::Candidate bridged = make_candidate(parent, basis);
   // A dialer connects the leg of one agent to many calls in turn. A transfer keeps the caller.
-  const bool has_had_partner = has_child(
-      state, parent, [](const Leg& leg) { return leg.has_sip && leg.get_answer_time() != 0; },
-      /*counts_removed=*/true);
-  const bool is_incoming =
-      parent.get_attempts().front().source_host != child.get_attempts().front().source_host;
+  const bool has_had_partner =
+      parent.has_second_partner ||
+      has_child(
+          state, parent, [](const Leg& leg) { return leg.has_sip && leg.get_answer_time() != 0; },
+          /*counts_removed=*/true);
   if (holds_media_port(state, parent, child) && holds_media_port(state, child, parent) &&
-      (!has_had_partner || (is_incoming && has_same_caller_or_callee(child, parent))))
+      (!has_had_partner || is_caller_of(parent, child)))
     bridged.facts.continuity = linking::Continuity::kSameCall;
   linking::LinkEvidence evidence{{bridged}};
   // The call that began `child` can have transferred it to an established call.
@@ -472,6 +472,14 @@ bool is_bridged_parent(const TrackerState& state, const Leg& child, const Leg& p
       evidence.candidates.push_back(make_candidate(*other, Basis::kUnknown));
   }
   return linking::decide_parent(evidence).parent.has_value();
+}
+
+bool is_incoming_parent(const Leg& parent, const Leg& child) {
+  return parent.get_attempts().front().source_host != child.get_attempts().front().source_host;
+}
+
+bool is_caller_of(const Leg& parent, const Leg& child) {
+  return is_incoming_parent(parent, child) && has_same_caller_or_callee(parent, child);
 }
 
 bool is_failed_first_leg(const Leg& parent, HostId host) {

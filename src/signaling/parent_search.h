@@ -22,6 +22,10 @@ Leg* resolve_parent(const TrackerState& state, const Leg& child);
 // that of the media.
 bool is_bridged_parent(const TrackerState& state, const Leg& child, const Leg& parent, linking::Basis basis);
 
+// False if the host that began `child` has begun `parent` too. Both must have an attempt.
+bool is_incoming_parent(const Leg& parent, const Leg& child);
+// True if `parent` is incoming, and has one of the numbers of `child`.
+bool is_caller_of(const Leg& parent, const Leg& child);
 // True if `host` originated `parent`, which has failed.
 bool is_failed_first_leg(const Leg& parent, HostId host);
 bool is_one_call(const std::vector<Leg*>& legs);

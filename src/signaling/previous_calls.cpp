@@ -144,6 +144,10 @@ void assign_packet(TrackerState& state, const Leg& leg, const MessageOwner& owne
   assigned.is_media = owner.is_media;
   // A late copy can be captured during the next call with the LegId.
   if (leg.is_started_by_copy || leg.has_late_copy) assigned.call_time = leg.start;
+  // The scope of the next session begins before its offer, by the error between two clocks.
+  if (!leg.has_sip && !leg.has_relay_session && leg.relay_sdp_time != 0)
+    assigned.call_time =
+        std::max({leg.relay_sdp_time, leg.session_start, assigned.packet.time - 2 * kOrderingMargin});
   for (const PreviousCall& previous : leg.previous_calls) {
     if (previous.range.start != owner.leg_start) continue;
     assigned.identity = previous.identity;

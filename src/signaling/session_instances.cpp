@@ -67,6 +67,24 @@ bool names_unknown_callee(const TrackerState& state, const Leg& leg, const Relay
          !is_known(command.from_tag);
 }
 
+// True if `command` is an offer with both tags, like that which began the session of `leg`.
+bool repeats_first_offer(const TrackerState& state, const Leg& leg, const RelayMessage& command) {
+  const auto is_first_tag = [&](const std::string& tag) {
+    return leg.first_tag_hash == static_cast<uint32_t>(state.make_token_key(tag));
+  };
+  return command.operation == RelayOperation::kOffer && !leg.has_sip && !leg.is_start_missed &&
+         (is_first_tag(command.from_tag) || is_first_tag(command.to_tag));
+}
+
+// True if this node has opened the session of `leg` for a call whose INVITE it received under another
+// Call-ID, and has deleted it or ended that call.
+bool is_finished_private_session(const TrackerState& state, const Leg& leg) {
+  const Leg* call = leg.has_sip || leg.parents.empty() ? nullptr : state.legs.find_leg(leg.parents[0]);
+  if (call && !call->parents.empty()) call = state.legs.find_leg(call->parents[0]);
+  return call && call->has_sip && !call->is_originated && !call->is_start_missed &&
+         call->id.call_id_hash != leg.id.call_id_hash && (!leg.has_relay_session || !call->is_active());
+}
+
 // Puts the later packets and streams of `leg` into other fragments than those before `time`.
 void start_fragment(TrackerState& state, Leg& leg, Timestamp time) {
   leg.session_start = time;
@@ -99,7 +117,11 @@ CommandEvidence collect_evidence(const TrackerState& state, const Leg& leg, cons
     evidence.command = Command::kFirstOffer;
   } else if (names_unknown_callee(state, leg, command)) {
     evidence.command = Command::kUnknownCallee;
+  } else if (!leg.has_relay_session && repeats_first_offer(state, leg, command)) {
+    evidence.command = Command::kRepeatedOffer;
   }
+  evidence.follows_private_session =
+      command.operation == RelayOperation::kOffer && is_finished_private_session(state, leg);
   evidence.dialog = find_dialog_phase(state, leg);
   if (!leg.has_sip && !leg.get_negotiations().empty()) {
     evidence.session = kOpen;
@@ -126,7 +148,7 @@ void restart_session(TrackerState& state, Leg& leg, const CommandEvidence& evide
     leg.call_start = state.now;
   leg.start = state.now;
   leg.is_start_missed = leg.is_started_by_offer = false;
-  leg.first_tag_hash = 0;
+  if (evidence.command != Command::kRepeatedOffer) leg.first_tag_hash = 0;
   leg.set_dialogs({});
   leg.expectations.clear();
 }
@@ -160,6 +182,13 @@ void separate_control_session(TrackerState& state, Leg& leg, NodeId sender, Time
   reset_identity(state, leg, std::min(call_start, leg.start));
 }
 
+// True if the latest session of `leg` is of a call that began at `call_start`, after the leg was linked.
+bool has_link_of_earlier_call(const Leg& leg, Timestamp call_start) {
+  return !leg.has_sip && leg.session_start != 0 && leg.ancestry.depth > 0 &&
+         leg.ancestry.link_time + kOrderingMargin < call_start &&
+         call_start < leg.session_start + kOrderingMargin;
+}
+
 }  // namespace
 
 Leg& select_call_of_command(TrackerState& state, Leg& leg, const RelayMessage& command, const Hop& hop) {
@@ -178,8 +207,11 @@ Leg& select_call_of_command(TrackerState& state, Leg& leg, const RelayMessage& c
   const bool follows_unknown_start = !leg.has_relay_session &&
                                      leg.call_start < state.now - kMaxFailoverDelay &&
                                      leg.last_signaling_time < state.now - kMaxFailoverDelay;
+  // Only the controller knows whether such an offer is for another call.
+  const bool may_begin_call =
+      repeats_first_offer(state, leg, command) || (is_first_offer && !leg.has_sip && leg.start != 0);
   if (reuse == Reuse::kUndecided && !leg.has_sip) restart_session(state, leg, evidence);
-  if (reuse == Reuse::kUndecided || (reuse == Reuse::kSameCall && follows_unknown_start))
+  if (reuse == Reuse::kUndecided || (reuse == Reuse::kSameCall && (follows_unknown_start || may_begin_call)))
     start_fragment(state, leg, state.now);
   Leg& owner = reuse == Reuse::kOtherCall ? restart_leg(state, leg) : leg;
   // A relay reports a first offer with its expectation of the controller.
@@ -194,6 +226,8 @@ Leg& select_call_of_command(TrackerState& state, Leg& leg, const RelayMessage& c
 Leg& select_call_of_peer_item(TrackerState& state, Leg& leg, NodeId sender, Timestamp call_start) {
   if (is_superseded(leg, call_start)) return restart_leg(state, leg);
   separate_control_session(state, leg, sender, call_start);
+  if (has_link_of_earlier_call(leg, call_start))
+    reset_identity(state, leg, std::min(call_start, leg.session_start));
   if (!leg.has_sip && call_start > std::max(leg.call_start, leg.session_start) + kMaxFailoverDelay)
     start_fragment(state, leg, call_start);
   return leg;

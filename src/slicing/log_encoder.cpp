@@ -67,13 +67,6 @@ LogSlice LogEncoder::finish_slice(int64_t slice) {
   return std::exchange(slice_, {});
 }
 
-LogSlice LogEncoder::copy_slice(int64_t slice) const {
-  LogSlice copy = slice_;
-  copy.slice = slice;
-  if (cursor_) copy.chunks.push_back(chunk_.share_range(0, cursor_ - chunk_.view.data()));
-  return copy;
-}
-
 std::vector<SharedBytes> LogEncoder::take_batch() {
   retains_batches_ = true;
   add_batch_piece();

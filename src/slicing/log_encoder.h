@@ -96,8 +96,6 @@ class LogEncoder {
   void append_resumption(std::span<const log_format::PrefixPredictor> predictors);
   // Returns the entries since the previous call. Later entries refer to nothing in them.
   LogSlice finish_slice(int64_t slice);
-  // Returns what finish_slice would, without ending the slice.
-  LogSlice copy_slice(int64_t slice) const;
   // Returns the entries since the previous call. Entries are retained for it only after its first call.
   std::vector<SharedBytes> take_batch();
 

@@ -1,5 +1,7 @@
 #include "slicing/signaling_buffer.h"
 
+#include <ranges>
+
 #include "protocol/media_keys.h"
 #include "slicing/log_scatter.h"
 
@@ -78,19 +80,11 @@ void SignalingBuffer::add_packet(AssignedPacket assigned, ByteView logged_frame)
   if (logged_frame.empty()) packet.frame = packet.assigned.packet.frame;
 }
 
-std::optional<SignalingBuffer> SignalingBuffer::copy_packets(std::span<const LegId> legs,
-                                                             Timestamp deadline) const {
-  SignalingBuffer copy;
-  for (const std::vector<Packet>& block : blocks_) {
-    for (const Packet& packet : block) {
-      const LegIdentity& identity = packet.assigned.identity;
-      const bool is_listed = std::ranges::count(legs, identity.leg) != 0;
-      if (!is_listed && std::ranges::count(legs, identity.root) == 0) continue;
-      if (!is_listed || packet.assigned.packet.time > deadline) return std::nullopt;
-      copy.add_packet(packet.assigned, packet.frame);
-    }
-  }
-  return copy;
+bool SignalingBuffer::has_call(std::span<const LegId> legs) const {
+  return std::ranges::any_of(std::views::join(blocks_), [&](const Packet& packet) {
+    const LegIdentity& identity = packet.assigned.identity;
+    return std::ranges::count(legs, identity.leg) != 0 || std::ranges::count(legs, identity.root) != 0;
+  });
 }
 
 void SignalingBuffer::apply_identity_change(LegIdentity& identity, size_t index) const {

@@ -23,9 +23,8 @@ class SignalingBuffer {
     identity_changes_[identity.leg] = {identity, packet_count_};
   }
   bool is_empty() const { return packet_count_ == 0; }
-  // Returns the packets of `legs`, which refer to the frames of this buffer. Returns nothing if a packet of
-  // their call is after `deadline`, or in another leg.
-  std::optional<SignalingBuffer> copy_packets(std::span<const LegId> legs, Timestamp deadline) const;
+  // True if a packet has one of `legs` as its leg or root.
+  bool has_call(std::span<const LegId> legs) const;
 
   // Gives each packet that is not shed a builder of `fragments`. Returns the number of the others.
   size_t assign_builders(FragmentSet& fragments);

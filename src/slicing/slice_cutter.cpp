@@ -6,7 +6,6 @@
 #include <set>
 
 #include "fragment/archive.h"
-#include "records/timeouts.h"
 #include "slicing/log_scatter.h"
 #include "slicing/track_keys.h"
 
@@ -55,27 +54,6 @@ DeferredTrack make_deferred_track(StreamId stream, int64_t slice, Track track, S
           .packet_count = static_cast<uint32_t>(track.packets.size()),
           .track = std::move(track),
           .payloads = std::move(payloads)};
-}
-
-// Appends the fragments with the tracks of `log` whose streams are in `calls`, and with `signaling`.
-void copy_tracks(const FragmentOptions& options, const StreamOwners& owners, LogSlice log,
-                 const std::map<StreamId, CallReference>& calls, SignalingBuffer signaling,
-                 std::vector<EmittedFragment>& output) {
-  const int64_t slice = log.slice;
-  FragmentSet fragments;
-  LogScatter scatter(std::move(log), options.interfaces);
-  const std::vector<uint32_t> keys = list_track_keys(owners, scatter.get_tracks());
-  for (uint32_t index = 0; index < keys.size(); ++index) {
-    if (const auto call = calls.find(scatter.get_tracks()[index].stream); call != calls.end())
-      scatter.set_builder(index, keys[index], fragments.get_builder(call->second),
-                          LogScatter::Role::kFragment);
-  }
-  signaling.assign_builders(fragments);
-  scatter.add_tracks();
-  signaling.insert_packets(options);
-  fragments.lay_out_fragments(options, slice);
-  scatter.scatter_log();
-  fragments.emit_fragments(options, slice, output);
 }
 
 // The packets of a checkpoint. Those of `builders` are still in the log of `slice`.
@@ -285,36 +263,9 @@ void SliceCutter::cut_slices(int64_t end_slice, bool is_final) {
   }
 }
 
-std::optional<std::vector<EmittedFragment>> SliceCutter::copy_fragments(std::span<const LegId> legs,
-                                                                        std::span<const StreamId> streams,
-                                                                        const LogEncoder& log,
-                                                                        Timestamp now) const {
-  if (cut_) return std::nullopt;
-  const BufferedSlice no_input;
-  std::vector<EmittedFragment> fragments;
-  for (int64_t slice = get_slice(get_complete_until(now)); slice <= get_slice(now); ++slice) {
-    const auto entry = slices_.find(slice);
-    if (entry == slices_.end() && slice != get_slice(now)) continue;
-    const BufferedSlice& input = entry == slices_.end() ? no_input : entry->second;
-    std::map<StreamId, CallReference> calls;
-    for (const StreamId id : streams) {
-      const OwnershipSummary summary = summarize_ownership(*owners_.find_stream(id), get_slice_range(slice));
-      if (summary.range_count == 0) continue;
-      if (!summary.sole_owner) return std::nullopt;
-      if (std::ranges::count(legs, summary.sole_owner->get_call().leg) != 0)
-        calls.emplace(id, summary.sole_owner->get_call());
-    }
-    std::optional<SignalingBuffer> signaling = input.signaling.copy_packets(legs, now - kCleanEndSilence);
-    const auto is_own = [&](const auto& builder) { return calls.contains(builder.first.first); };
-    if (!signaling || std::ranges::any_of(input.ip_fragments, is_own)) return std::nullopt;
-    if (calls.empty() && signaling->is_empty()) continue;
-    LogSlice packets = calls.empty()             ? LogSlice()
-                       : slice == get_slice(now) ? log.copy_slice(slice)
-                                                 : input.log;
-    packets.slice = slice;
-    copy_tracks(options_, owners_, std::move(packets), calls, *std::move(signaling), fragments);
-  }
-  return fragments;
+bool SliceCutter::has_signaling(std::span<const LegId> legs) const {
+  return std::ranges::any_of(slices_,
+                             [&](const auto& slice) { return slice.second.signaling.has_call(legs); });
 }
 
 Timestamp SliceCutter::get_complete_until(Timestamp now) const {

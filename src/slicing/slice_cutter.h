@@ -30,12 +30,8 @@ class SliceCutter {
   void cut_all_slices(Timestamp now);
   SlicingOutput take_output() { return std::exchange(output_, {}); }
 
-  // Returns the fragments that the buffered slices, and the open slice in `log`, have for `legs` so far.
-  // Their tracks are prefixes of those of the later cut. `streams` are those of `legs`. Returns nothing
-  // during a cut, if a stream needs more than a copy, or if `legs` have signaling within kCleanEndSilence.
-  std::optional<std::vector<EmittedFragment>> copy_fragments(std::span<const LegId> legs,
-                                                             std::span<const StreamId> streams,
-                                                             const LogEncoder& log, Timestamp now) const;
+  // True if a signaling packet of the call with `legs` awaits the cut of its slice.
+  bool has_signaling(std::span<const LegId> legs) const;
 
   // Every packet of a known call before this time has a fragment or a gap.
   Timestamp get_complete_until(Timestamp now) const;

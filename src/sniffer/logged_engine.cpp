@@ -1,5 +1,6 @@
 #include "sniffer/logged_engine.h"
 
+#include "attribution/call_reference.h"
 #include "base/range_algebra.h"
 #include "records/conversions.h"
 #include "records/timeouts.h"
@@ -73,19 +74,18 @@ ImmediateOutput LoggedEngine::take_immediate_output() {
 bool LoggedEngine::complete_call(const pb::CompletionRequest& request) {
   std::vector<LegId> legs;
   for (const pb::CompletionRequest::Leg& leg : request.legs()) legs.push_back(from_proto(leg.id()));
+  if (legs.empty()) return false;
+  const std::pair call{request.legs(0).start(), legs};
   std::erase_if(completion_times_,
                 [this](const auto& entry) { return entry.second < covered_until_ - kTailDuration; });
-  if (const auto known = completion_times_.find(legs);
+  if (const auto known = completion_times_.find(call);
       known != completion_times_.end() && known->second >= request.until())
     return true;
   if (metadata_.end_time() < request.until()) return false;
-  std::optional<CallTail> tail = engine_->copy_call_tail(legs);
+  const TimeRange call_range = {request.legs(0).start() - kTimeTolerance, request.until() - kCleanEndSilence};
+  std::optional<CallTail> tail = engine_->copy_call_tail(legs, call_range);
   if (!tail) return false;
-  completion_times_[legs] = tail->end;
-  for (EmittedFragment& fragment : tail->fragments) {
-    fragment.origin.is_urgent = true;
-    output_.fragments.push_back(std::move(fragment));
-  }
+  completion_times_[call] = tail->end;
   // No packet of the call waits for a verdict, so its receipts need no delay.
   for (const auto& [time, receipt] : pending_receipts_) {
     if (std::ranges::count(legs, from_proto(receipt.leg())) != 0) tail->records.push_back(receipt);

@@ -53,7 +53,7 @@ class LoggedEngine {
 
   // Keeps the rest of the engine's output for finish_batch.
   ImmediateOutput take_immediate_output();
-  // Adds the tail of the call in `request` and its CompletionRecords to the output of the current batch,
+  // Adds the CompletionRecords of the call in `request` to the output of the current batch,
   // unless an earlier request has done so. Returns false if it cannot. Call it directly after
   // take_immediate_output.
   bool complete_call(const pb::CompletionRequest& request);
@@ -78,7 +78,8 @@ class LoggedEngine {
   pb::LogCheckpoint state_;  // Without peer updates.
   BatchOutput output_;
   std::deque<std::pair<Timestamp, pb::Record>> pending_receipts_;  // With the end time of their batch.
-  std::map<std::vector<LegId>, Timestamp> completion_times_;       // Of recent calls, by their legs.
+  // Of recent calls, by their start and legs.
+  std::map<std::pair<Timestamp, std::vector<LegId>>, Timestamp> completion_times_;
   Timestamp complete_until_ = 0;
   Timestamp covered_until_ = 0;
 };

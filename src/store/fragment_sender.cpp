@@ -19,7 +19,6 @@ constexpr size_t kMaxConcurrentAttemptCount = 2;
 constexpr Duration kBatchingDelay = 5 * kMillisecond;
 constexpr Duration kMaxSendWindow = 1200 * kMillisecond;
 constexpr Duration kLateSendWindow = 500 * kMillisecond;
-constexpr int64_t kUrgentSliceOffset = 3;
 constexpr Duration kMinFailoverDelay = 4 * kSecond;
 constexpr Duration kProbeDelayAfterSlice = kFragmentFailoverDelay - 1500 * kMillisecond;
 constexpr Duration kMinProbeDelay = 500 * kMillisecond;
@@ -57,10 +56,7 @@ Task<StatusOr<pb::BlockLocation>> FragmentSender::write_fragment(uint64_t placem
                                                                  SerializedFragment fragment,
                                                                  FragmentOrigin origin) {
   CallKeys keys = srtp_keys_.merge_keys(placement_key, slice, {origin.srtp_keys});
-  // A store node encodes the fragments that it gets for a long past slice at once.
-  if (origin.is_urgent) slice -= kUrgentSliceOffset;
   const bool is_backlog = get_time_until(slice, kMaxSliceEncodeDelay) < 0;
-  const Duration late_send_window = origin.is_urgent ? 0 : kLateSendWindow;
   const StoragePolicy policy = origin.policy;
   EncoderPlanner::Placement placement;
   if (origin.is_live && !is_backlog) {
@@ -75,7 +71,7 @@ Task<StatusOr<pb::BlockLocation>> FragmentSender::write_fragment(uint64_t placem
   const BatchEntry entry =
       add_to_batch({*node, slice},
                    {placement_key, fragment, std::move(placement.peer_track_keys), std::move(keys), policy},
-                   is_backlog ? late_send_window : get_send_window(slice));
+                   is_backlog ? kLateSendWindow : get_send_window(slice));
   Batch& batch = *entry.batch;
   if (batch.first_attempts.empty()) context_.loop.spawn_task(resume_first_attempts(entry.batch));
   co_await Suspend{[&](std::coroutine_handle<> handle) { batch.first_attempts.push_back(handle); }};

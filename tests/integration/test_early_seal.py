@@ -13,7 +13,7 @@ from tools.harness.processes import CALLCAP, run_command, wait_until
 
 pytestmark = pytest.mark.live
 
-CALL_IDS = ("fetched", "revised", "deleted", "shown", "first")
+CALL_IDS = ("fetched", "revised", "deleted", "shown", "first", "unclean")
 
 
 def list_frames(*call_ids):
@@ -103,3 +103,12 @@ def test_call_record_has_the_revision_of_an_early_seal(cluster, early_files):
 
     wait_until(list_revisions, "the call is exported")
     assert list_revisions() == [get_manifest(cluster, "fetched")["revision"]]
+
+
+def test_waiting_client_repeats_its_request_soon_after_an_end_that_is_not_yet_clean(cluster):
+    frames = list_frames("unclean")
+    frames.remove([frame for frame in frames if b"SIP/2.0" in frame[2]][-1])
+    send_frames(cluster, frames)
+    wait_until(lambda: get_manifest(cluster, "unclean").get("end"), "the call has ended")
+    response = cluster.get_resource("index1", get_call_path("unclean"), preference="early-seal")
+    assert (response.status, response.headers["Retry-After"]) == (409, "1")

@@ -9,6 +9,7 @@ import pytest
 from labelled_capture import CALLEE, CALLER, SERVER, Dialog, LabelledCapture
 from link_assertions import assert_related_parts, list_manifests
 from synthetic_call import PACKET_SECONDS
+from test_split_cases import assert_dumps_match_labels
 
 OTHER_NUMBERS = {"from_number": "13035550199", "to_number": "2001"}
 
@@ -158,17 +159,46 @@ def test_copy_in_one_direction_links_nothing(tmp_path: Path) -> None:
     capture.assert_dumps(tmp_path)
 
 
-@pytest.mark.parametrize(("is_transfer", "expected_leg_counts"), [(True, [3]), (False, [2, 1])])
-def test_second_partner_joins_after_a_transfer_but_not_on_a_dialer(
-        is_transfer: bool, expected_leg_counts: list, tmp_path: Path) -> None:
+def test_second_partner_joins_after_a_transfer(tmp_path: Path) -> None:
     capture = LabelledCapture()
-    first = Leg(capture, "a", is_transfer, 0, 8)
+    first = Leg(capture, "a", True, 0, 8)
     for start, to_number in (0.1, "2001"), (4.1, "2002"):
         send_bridge(first, Leg(capture, "a", False, start, start + 3.8, to_number=to_number), start + 1.1,
                     start + 3.7, "transcoded")
-    manifests = list_manifests(capture, tmp_path)
-    assert [len(ids) for ids in list_call_ids(manifests)] == expected_leg_counts
-    assert [bool(manifest["gaps"]) for manifest in manifests] == [not is_transfer] * len(manifests)
+    capture.assert_dumps(tmp_path)
+
+
+@pytest.mark.parametrize("is_first_incoming", [False, True])
+@pytest.mark.parametrize("ends", [(6, 6.1), (6.1, 6), (9, 6)])
+def test_established_leg_joins_its_only_partner(is_first_incoming: bool, ends: tuple, tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    first = Leg(capture, "a", is_first_incoming, 0, ends[0], **OTHER_NUMBERS)
+    send_bridge(first, Leg(capture, "a", False, 1.2, ends[1]), 2.3, 5.9, "rounded")
+    capture.assert_dumps(tmp_path)
+
+
+@pytest.mark.parametrize("method", ["unchanged", "rounded", "transcoded"])
+@pytest.mark.parametrize("interval", [4, 60])
+@pytest.mark.parametrize(("is_operator_incoming", "operator_start", "incoming_customers"), [
+    (True, 0, ""), (False, 0, ""), (False, 0, "a"), (False, 0, "b"), (False, 1.3, ""),
+    pytest.param(False, 1.3, "a", marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="docs/known-issues.md"))])
+def test_operators_leg_is_in_no_dump_of_its_customers(
+        method: str, interval: int, is_operator_incoming: bool, operator_start: float,
+        incoming_customers: str, tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    # The operator's leg has no audio between the calls.
+    capture.optional_findings = ["no_audio"]
+    operator = Leg(capture, "operator", is_operator_incoming, operator_start, 2 * interval + 5.1,
+                   **OTHER_NUMBERS)
+    for index, call in enumerate("abc"):
+        start = 1.2 + index * interval
+        customer = Leg(capture, call, call in incoming_customers, start, start + 3.8,
+                       to_number=f"1312555030{index}")
+        send_bridge(operator, customer, start + 1.2, start + 3.7, method)
+    capture.write_case(tmp_path, allow_gaps=True)
+    assert_dumps_match_labels(tmp_path, tmp_path / "calls",
+                              max_missing_packets=dict.fromkeys(capture.call_ids, 0))
 
 
 def test_linked_legs_are_not_related_to_other_calls_with_their_numbers(tmp_path: Path) -> None:

@@ -20,8 +20,7 @@ constexpr Duration kMaxClockError = 50 * kMillisecond;
 constexpr Duration kMaxFetchTime = 5 * kSecond;
 // While all nodes of a call publish.
 constexpr Duration kMaxNormalSealDelay = 51 * kSecond;
-// From the end of a call to its early seal, for a waiting lookup and for another.
-constexpr Duration kMaxUrgentSealDelay = 5 * kSecond;
+// From the end of a call to its early seal.
 constexpr Duration kMaxEarlySealDelay = 10 * kSecond;
 // For a call that none of its nodes could publish before its deadline.
 constexpr Duration kMaxSealDelayAfterReturn = 5 * kSecond;
@@ -322,8 +321,7 @@ Task<Status> CallHistory::check_early_seal(Request request, pb::Manifest manifes
   CO_RETURN_IF_ERROR(compare_with_early_dump(early, *dump));
   if (!early_manifest_) {
     report_.count_path("early seal");
-    const Duration limit = is_urgent ? kMaxUrgentSealDelay : kMaxEarlySealDelay;
-    if (answer_time <= range_.end + limit) report_.count_path("early seal in time");
+    if (answer_time <= range_.end + kMaxEarlySealDelay) report_.count_path("early seal in time");
   }
   early_manifest_ = early;
   early_dump_hash_ = hash_text(*dump);
