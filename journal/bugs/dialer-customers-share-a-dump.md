@@ -8,6 +8,7 @@ Found by a tester, a model, as a regression of 0.5.0. A dialer's operator stays 
 
 **What failed.** Linking at once and revoking the link in the index. A node stores all media of a linked call under its root leg, so the customer's audio stayed in the operator's dump (250 packets in each
 of 30 variants). For the same reason one form is still open: an operator's leg that the server originates for an incoming call looks like any outgoing leg until that call ends.
+A controller that originates both legs and connects their media directly (RFC 3725) is also still linked at once, because the nodes on the path would otherwise withhold that media.
 
 **Test.** `test_operators_leg_is_in_no_dump_of_its_customers`, with an expected failure for the open form. It replaces the case of `test_second_partner_joins_after_a_transfer_but_not_on_a_dialer` that
 asserted the wrong grouping.

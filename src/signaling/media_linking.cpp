@@ -49,7 +49,9 @@ void link_bridged_legs(TrackerState& state, Leg& parent, Leg& child, LinkRule ru
   if (child.ancestry.depth > 0 || parent.ancestry.root == child.id || !has_common_host(parent, child)) return;
   if (!is_bridged_parent(state, child, parent, basis)) return defer_link(state, child, {rule}, {&parent});
   state.link_history.add_unlinking_host(child.get_attempts().front().source_host, state.now);
-  if (may_be_operators_leg(parent, child)) {
+  // The nodes on the path of a controller's direct media need the link to attribute it.
+  const bool is_third_party_control = rule == LinkRule::kDirectMedia && !is_incoming_parent(parent, child);
+  if (may_be_operators_leg(parent, child) && !is_third_party_control) {
     if (child.media_partner == parent.id) child.partner_rule = rule;
     return defer_link(state, child, {rule}, {&parent});
   }
