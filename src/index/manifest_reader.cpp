@@ -13,7 +13,8 @@
 namespace callcap {
 namespace {
 
-constexpr size_t kMaxLinkedLegCount = 20'000;
+constexpr size_t kMaxLinkedLegCount = 20'000;  // For each leg that a read requests.
+constexpr size_t kMaxLegCountPerRead = 500'000;
 // One for each day of the usual retention, and more for the present.
 constexpr size_t kMaxOutageSummaryCount = 64;
 // A round is repeated only if a node joined one of the calls during it.
@@ -81,7 +82,8 @@ Task<StatusOr<ProgressByNode>> ManifestReader::read_progress(std::set<std::strin
 Task<RowSet> ManifestReader::read_linked_legs(std::vector<std::string> keys, std::optional<RowSet> key_rows) {
   RowSet legs;
   std::set<uint64_t> named_hashes;
-  while (!keys.empty() && legs.rows.size() + keys.size() <= kMaxLinkedLegCount) {
+  const size_t max_leg_count = std::min(keys.size() * kMaxLinkedLegCount, kMaxLegCountPerRead);
+  while (!keys.empty() && legs.rows.size() + keys.size() <= max_leg_count) {
     RowSet level = key_rows ? *std::exchange(key_rows, std::nullopt) : co_await quorum_.read_keys(keys);
     legs.failures.add_failures(level.failures);
     legs.retention_horizon = std::max(legs.retention_horizon, level.retention_horizon);
@@ -103,6 +105,12 @@ Task<RowSet> ManifestReader::read_linked_legs(std::vector<std::string> keys, std
     legs.rows.merge(level.rows);
     keys.assign(linked_keys.begin(), linked_keys.end());
     std::erase_if(keys, [&](const std::string& key) { return legs.rows.contains(key); });
+  }
+  // The unread legs can be of any of the calls, so none of those may count as too large.
+  if (!keys.empty() && max_leg_count == kMaxLegCountPerRead) {
+    legs.failures.add_failures(
+        {kAllShards, absl::UnavailableError(fmt::format(
+                         "the requested calls have over {} legs: request fewer calls", max_leg_count))});
   }
   co_return legs;
 }

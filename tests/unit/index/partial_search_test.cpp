@@ -91,5 +91,25 @@ TEST_F(UnavailableSearchTest, FailsIfNoShardHasAQuorum) {
   EXPECT_TRUE(absl::IsUnavailable(run_task(get_client().search_calls({})).status()));
 }
 
+TEST_F(IndexFixture, SearchPageListsCallsWithOverTwentyThousandLegsInAll) {
+  constexpr size_t kCallCount = 260;
+  start_cluster();
+  for (size_t call_index = 0; call_index < kCallCount; ++call_index) {
+    const TestLeg root = make_leg(fmt::format("call{}", call_index));
+    publish_call(root);
+    for (int leg_index = 0; leg_index < 78; ++leg_index) {
+      TestLeg child = make_child_leg(root);
+      child.call_id += std::to_string(leg_index);
+      for (const pb::Record& record :
+           {child.make_state("proxy", 0, cluster->get_time()), root.make_link(pb::LinkRecord::CHILD, child),
+            child.make_link(pb::LinkRecord::PARENT, root)})
+        get_publisher(record.node()).publish_record(record);
+    }
+    cluster->run_for(10 * kMillisecond);
+  }
+  cluster->run_for(kMinute);
+  EXPECT_EQ(search_call_ids({.page_size = 1000}).size(), kCallCount);
+}
+
 }  // namespace
 }  // namespace callcap
