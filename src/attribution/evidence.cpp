@@ -1,6 +1,7 @@
 #include "attribution/evidence.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "attribution/candidate_facts.h"
 #include "attribution/recording_index.h"
@@ -9,6 +10,10 @@
 
 namespace callcap {
 namespace {
+
+// Of Evaluation::cost.
+constexpr uint64_t kBaseCost = 100;
+constexpr uint64_t kCostPerMatch = 10;
 
 RangeSource find_local_source(const RangeContext& context, const BindingMatches& matches) {
   // The stream that was removed may have been the range's predecessor.
@@ -477,6 +482,7 @@ Evaluation weigh_evidence(const RangeContext& context) {
     split_reverse_streams(context, evaluation.matches, evaluation.splits);
   split_transcoder_outputs(context, evaluation.matches, evaluation.verdict.get_ownership(),
                            evaluation.splits);
+  if (context.run_end + kMaxReactionTime < context.now) evaluation.deadline = context.deadline;
   return evaluation;
 }
 
@@ -486,22 +492,24 @@ std::vector<StreamVersion> list_evidence_streams(const RangeContext& context, co
   for (const Endpoint& endpoint : {context.key.source, context.key.destination}) {
     if (index.count_streams(endpoint) <= kMaxUnsharedCount) index.list_streams(endpoint);
   }
-  std::vector<StreamVersion> streams;
-  for (const StreamHistory* stream : index.get_recorded_streams()) {
+  absl::InlinedVector<std::pair<Timestamp, StreamVersion>, kMaxUnsharedCount> relevant_streams;
+  for (const StreamHistory* stream : index.list_recorded_streams()) {
     const bool is_relevant = stream->key.has_ssrc() || stream == &context.stream ||
                              std::ranges::count(context.range.origins, stream->id, &Origin::stream) > 0;
     if (is_relevant &&
         (stream->last_time + kRelatedStreamTimeout >= context.start ||
          stream->key.ssrc == context.key.ssrc) &&
         stream->first_time <= context.run_end + kRelatedStreamTimeout)
-      streams.push_back({stream->id, stream->ranges.front().start});
+      relevant_streams.emplace_back(stream->get_last_packet_time(0),
+                                    StreamVersion{stream->id, stream->ranges.front().start});
   }
   // The ranges that ended first are removed first.
-  std::ranges::sort(streams, {}, [&](const StreamVersion& version) {
-    return std::pair(context.streams.find_history(version.id)->get_last_packet_time(0), version.id);
-  });
-  streams.erase(std::unique(streams.begin(), streams.end()), streams.end());
-  streams.resize(std::min(streams.size(), kMaxUnsharedCount));
+  if (relevant_streams.size() > kMaxUnsharedCount) {
+    std::ranges::nth_element(relevant_streams, relevant_streams.begin() + kMaxUnsharedCount);
+    relevant_streams.resize(kMaxUnsharedCount);
+  }
+  std::vector<StreamVersion> streams(relevant_streams.size());
+  std::ranges::copy(std::views::values(relevant_streams), streams.begin());
   return streams;
 }
 
@@ -518,6 +526,7 @@ Evaluation evaluate_range(const RangeContext& context) {
   const Verdict::Kind kind = evaluation.verdict.get_kind();
   if (kind != Verdict::Kind::kAttributed && (kind != Verdict::Kind::kUnknown || context.key.has_ssrc()))
     evaluation.evidence_streams = list_evidence_streams(context, index);
+  evaluation.cost = kBaseCost + kCostPerMatch * evaluation.matches.size() + index.get_read_count();
   return evaluation;
 }
 

@@ -20,6 +20,10 @@ struct Evaluation {
   bool is_contested = false;
   // The run began as its floating address moved here. The topology shows that for a limited time only.
   bool follows_takeover = false;
+  // When a timeout next expires that the evaluation depends on. It is unknown while the run continues.
+  Timestamp deadline = kMaxTimestamp;
+  // The work that the evaluation took, in reads of a stream. It is equal in every replay.
+  uint64_t cost = 0;
 };
 
 Evaluation evaluate_range(const RangeContext& context);

@@ -1,5 +1,6 @@
 #include "attribution/evidence_coverage.h"
 
+#include "base/range_algebra.h"
 #include "records/conversions.h"
 
 namespace callcap {
@@ -34,6 +35,10 @@ void EvidenceCoverage::add_update(const pb::PeerUpdate& update) {
   const bool can_change_earliest = source.is_periodic != update.is_periodic() ||
                                    (source.is_periodic && source.watermark == earliest_watermark_);
   if (update.watermark() >= source.watermark) {
+    // The backlog of a source precedes its answer.
+    if (source.is_periodic || source.is_requested || update.is_periodic() || source.watermark == 0)
+      extension_ = enclose_ranges(extension_, {source.watermark, update.watermark()});
+    source.is_requested &= update.watermark() + kTimeTolerance < source.request_time;
     source.watermark = update.watermark();
     source.is_periodic = update.is_periodic();
     HepCoverageBySender previous = std::exchange(source.hep_coverage, {});
@@ -64,7 +69,7 @@ void EvidenceCoverage::add_backlog(const TimeRange& range) {
 
 void EvidenceCoverage::advance_time(Timestamp now, HepCoverageBySender hep_coverage) {
   local_hep_coverage_ = std::move(hep_coverage);
-  common_hep_coverage_.watermark = kMaxTimestamp;
+  const Timestamp previous_hep_watermark = std::exchange(common_hep_coverage_.watermark, kMaxTimestamp);
   const auto add_hep_coverage = [&](const HepCoverageBySender& senders) {
     for (const auto& [key, coverage] : senders) {
       common_hep_coverage_.watermark = std::min(common_hep_coverage_.watermark, coverage.watermark);
@@ -76,7 +81,10 @@ void EvidenceCoverage::advance_time(Timestamp now, HepCoverageBySender hep_cover
   for (const auto& [name, source] : sources_) {
     if (source.may_forward_sip()) add_hep_coverage(source.hep_coverage);
   }
-  if (now > backlog_.end + kRedeliveryTime) backlog_ = {};
+  extension_ =
+      enclose_ranges(extension_, {previous_hep_watermark, std::min(common_hep_coverage_.watermark, now)});
+  if (now > backlog_.end + kRedeliveryTime)
+    extension_ = enclose_ranges(extension_, std::exchange(backlog_, {}));
   update_earliest_watermark();
 }
 
@@ -213,12 +221,16 @@ EvidenceCoverage::WatermarkRequests EvidenceCoverage::take_watermark_requests(Ti
           source.request_time + kRequestTimeout > now)
         continue;
       source.request_time = now;
+      source.is_requested = true;
       if (source.is_unrelated) {
         requests.other_nodes.push_back(name);
       } else {
         requests.sources.insert(name);
       }
     }
+  }
+  for (const std::string& name : requests.sources) {
+    if (const auto source = sources_.find(name); source != sources_.end()) source->second.is_requested = true;
   }
   return requests;
 }

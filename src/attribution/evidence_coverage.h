@@ -100,6 +100,9 @@ class EvidenceCoverage {
   void request_all_node_watermarks(Timestamp time) {
     requested_all_node_time_ = std::max(requested_all_node_time_, time);
   }
+  // Returns a range that contains the times for which watermarks have arrived since the previous call, if
+  // they were periodic or requested.
+  TimeRange take_extension() { return std::exchange(extension_, {}); }
   // The sources to ask, because they send no watermark by themselves.
   struct WatermarkRequests {
     std::set<std::string> sources;
@@ -111,7 +114,8 @@ class EvidenceCoverage {
   void serialize(auto& archive) {
     archive(sources_, local_signaling_losses_, local_media_losses_, media_silences_, backlog_, scope_,
             earliest_unused_watermark_, earliest_watermark_, earliest_idle_watermark_, last_hole_end_,
-            local_hep_coverage_, common_hep_coverage_, hidden_hep_delays_, local_omissions_, peer_omissions_);
+            local_hep_coverage_, common_hep_coverage_, hidden_hep_delays_, local_omissions_, peer_omissions_,
+            extension_);
   }
 
  private:
@@ -126,6 +130,7 @@ class EvidenceCoverage {
     Timestamp request_time = 0;
     HepCoverageBySender hep_coverage;
     bool is_unrelated = false;  // See expect_remote_source.
+    bool is_requested = false;  // It has not answered the last request.
 
     bool covers_range(const TimeRange& range) const {
       return watermark >= range.end && !holes.overlaps(range);
@@ -136,7 +141,7 @@ class EvidenceCoverage {
     bool is_unused() const { return is_idle() && role == pb::PeerUpdate::UNDETERMINED && role_deadline == 0; }
     void serialize(auto& archive) {
       archive(has_sent_binding, role_deadline);
-      archive(watermark, holes, is_periodic, role, request_time, hep_coverage, is_unrelated);
+      archive(watermark, holes, is_periodic, role, request_time, hep_coverage, is_unrelated, is_requested);
     }
   };
 
@@ -152,6 +157,7 @@ class EvidenceCoverage {
   LossHistory local_media_losses_;
   LossHistory media_silences_;
   TimeRange backlog_;
+  TimeRange extension_;
   FailureScope scope_;
   Timestamp earliest_unused_watermark_ = kMaxTimestamp;
   Timestamp earliest_watermark_ = kMaxTimestamp;  // Of the periodic sources.

@@ -37,6 +37,7 @@ struct RangeContext : EvidenceSources {
   // A run is the range with the continuous ranges before and after it.
   Timestamp run_start = stream.get_run_start(range_index);
   Timestamp run_end = stream.get_run_end(range_index);
+  mutable Timestamp deadline = kMaxTimestamp;  // The first time for which has_elapsed returned false.
 
   bool is_rtp() const { return key.kind == StreamKind::kRtp; }
   // Returns the range that this one continues, or null.
@@ -44,7 +45,11 @@ struct RangeContext : EvidenceSources {
     return range.is_continuous && range_index > 0 ? &stream.ranges[range_index - 1] : nullptr;
   }
   // True if no packet before `time` is still to come.
-  bool has_elapsed(Timestamp time) const { return is_input_finished || time <= now; }
+  bool has_elapsed(Timestamp time) const {
+    if (is_input_finished || time <= now) return true;
+    deadline = std::min(deadline, time);
+    return false;
+  }
   StreamList list_flow_streams() const { return streams.list_flow_streams(key); }
 };
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "attribution/stream_history.h"
 
 namespace callcap {
@@ -26,8 +28,17 @@ class RecordingIndex final : public StreamIndex {
     return record_streams(streams_.list_flow_streams(key));
   }
 
-  // The result can have duplicates.
-  std::span<const StreamHistory* const> get_recorded_streams() const { return recorded_; }
+  // Counts a stream each time that it was returned.
+  size_t get_read_count() const { return recorded_.size(); }
+  // Returns each stream once, in the order of its first use.
+  StreamList list_recorded_streams() const {
+    absl::flat_hash_set<const StreamHistory*> seen(recorded_.size());
+    StreamList streams;
+    for (const StreamHistory* stream : recorded_) {
+      if (seen.insert(stream).second) streams.push_back(stream);
+    }
+    return streams;
+  }
 
  private:
   StreamList record_streams(StreamList list) const {

@@ -13,7 +13,7 @@
 
 namespace callcap {
 
-// Of a range without a final verdict.
+// The shortest interval between two evaluations of a provisional range whose evidence is unchanged.
 inline constexpr Duration kEvaluationInterval = kSecond;
 // RTP that stopped longer ago than this says nothing about the owner of other packets on its addresses.
 inline constexpr Duration kRelatedStreamTimeout = 10 * kSecond;
@@ -145,8 +145,8 @@ struct StreamRange {
   std::vector<StreamId> numbering_sources;
 
   State state = State::kPending;
-  Timestamp next_evaluation_time = 0;
-  bool needs_request = true;  // If the upstream attribution is missing.
+  Timestamp next_evaluation_time = 0;  // It is 0 if the range has new evidence.
+  bool needs_request = true;           // If the upstream attribution is missing.
   bool has_sent_request = false;
   // A stream that may have prevented an attribution is no longer known, so local evidence is incomplete.
   bool has_lost_evidence = false;
@@ -158,16 +158,19 @@ struct StreamRange {
   TimeRange released;    // Contains the packets that are already emitted or discarded.
   Verdict verdict;
   MediaDescriptor descriptor;
-  uint8_t remaining_evaluation_count = 0;  // Before it can become final, after a silent source has returned.
+  uint8_t remaining_evaluation_count = 0;  // Before it can become final, after late evidence.
   bool may_be_media = false;               // Set only while the node is isolated, and the range has no owner.
   // When this range, or one that is evidence for it, last awaited an overdue verdict of the sending node.
   Timestamp upstream_wait_time = 0;
+  Timestamp evaluation_time = 0;  // Of the last evaluation.
+  Timestamp change_time = 0;      // When the evidence or the verdict last changed.
 
   void serialize(auto& archive) {
     archive(start, previous_packet_time, first_prefix, start_counters, start_errors, is_continuous, is_mixed,
             origins, numbering_sources, state, next_evaluation_time, needs_request, has_sent_request,
             has_lost_evidence, follows_takeover, is_relayed, is_reported, evidence_streams, previous_owner,
-            released, verdict, descriptor, remaining_evaluation_count, may_be_media, upstream_wait_time);
+            released, verdict, descriptor, remaining_evaluation_count, may_be_media, upstream_wait_time,
+            evaluation_time, change_time);
   }
 };
 

@@ -136,7 +136,9 @@ void Attributor::apply_attribution(Stream& stream, const pb::StreamAttribution& 
       split_range(stream, range.start() + kTimeTolerance);
     }
   }
-  reopen_ranges(stream);
+  // A range reads the verdicts up to the end of its run, and the previous `known_until` can have been too
+  // early.
+  reopen_ranges(stream, 0);
 }
 
 void Attributor::hand_over_verdict(const std::string& sender, const pb::MediaItem& request_item) {
@@ -180,6 +182,21 @@ void Attributor::answer_request(const std::string& sender, const pb::MediaItem& 
   pb::MediaItem item = make_media_item(peer_key);
   item.mutable_attribution()->set_known_until(state_.now);
   state_.add_media_item(sender, item);
+}
+
+void Attributor::send_verdicts(const Stream& stream, size_t first_range_index) {
+  const IpAddress& destination = stream.key.destination.address;
+  if (!stream.is_sent || stream.key.kind == StreamKind::kIcmp ||
+      !state_.find_remote_owner(destination, state_.now))
+    return;
+  // Each node that has had a floating address since the range began can have received its packets.
+  const TimeRange times = {stream.ranges[first_range_index].start, state_.now + 1};
+  for (const AddressOwner* owner :
+       state_.topology->list_owners(destination, times, AddressOwner::Basis::kSendsMedia)) {
+    if (owner->node != state_.options.node)
+      send_attribution(stream, first_range_index, owner->node,
+                       make_peer_key(stream, *state_.topology, state_.now));
+  }
 }
 
 void Attributor::send_attribution(const Stream& stream, size_t first_range_index,

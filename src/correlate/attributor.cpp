@@ -18,19 +18,10 @@ namespace {
 using State = StreamRange::State;
 
 // Ages of a range.
-constexpr Duration kMinEvaluationAge = kSecond;
 constexpr Duration kRequestAge = 1800 * kMillisecond;
-constexpr Duration kMaxProvisionalAge = kMaxPendingTime + 2 * kSecond;
 constexpr Duration kSpeculativeAge = kMinute;
 // A contested range stays provisional for up to this time after its last packet.
 constexpr Duration kMaxContestedTime = 5 * kMinute;
-// The outage of a proxy keeps ranges provisional for its whole duration. Those that ended kStaleRangeAge ago
-// are evaluated only in one of kStaleIntervalCount intervals, or when they are reopened. The count is a power
-// of two, as are the ages at which requests are repeated.
-constexpr Duration kStaleRangeAge = kMaxContestedTime + kMinute;
-constexpr int64_t kStaleIntervalCount = 16;
-// For this long after EngineState::late_evidence_time, they are evaluated in every interval.
-constexpr Duration kLateEvidenceTime = 3 * kEvaluationInterval;
 
 // In a sender's backlog, the end of a binding arrives within this time after its start. The binding's receipt
 // is published later.
@@ -42,9 +33,8 @@ constexpr Duration kSilenceTimeout = 3 * kSecond;
 constexpr uint8_t kEvaluationCountAfterSilence = 3;
 // Bounds the chains of forwarded copies that one change or one final evaluation follows.
 constexpr int kMaxHopCount = 8;
-// Lets the end of a wait reach the last range of that longest chain, if all are stale.
-constexpr Duration kUpstreamWaitMargin =
-    (kEvaluationCountAfterSilence + 1) * kStaleIntervalCount * kEvaluationInterval;
+// Lets the end of a wait reach the last range of that longest chain, at the longest interval.
+constexpr Duration kUpstreamWaitMargin = (kEvaluationCountAfterSilence + 1) * kMaxEvaluationInterval;
 // Of other UDP that looks like one RTP stream.
 constexpr uint32_t kMaxChanceRtpPacketCount = 2;
 
@@ -172,10 +162,24 @@ bool can_binding_arrive(const EngineState& state, const Stream& stream, const St
   return age < (has_spare_memory ? kSpeculativeAge : kMaxProvisionalAge);
 }
 
-// Returns the number of kEvaluationInterval from one evaluation of a provisional range to the next.
-int64_t get_interval_count(const Stream& stream, size_t range_index, Timestamp next_evaluation_time) {
-  const Timestamp stale_time = stream.get_last_packet_time(range_index) + kStaleRangeAge;
-  return next_evaluation_time > stale_time ? kStaleIntervalCount : 1;
+// A node that lags behind this one cannot answer yet, so requests are repeated whenever the age has doubled.
+bool has_age_doubled(const StreamRange& range, Duration age) {
+  const auto get_exponent = [](Duration value) {
+    return std::bit_width(static_cast<uint64_t>(std::max<Duration>(value, 0) / kEvaluationInterval));
+  };
+  return get_exponent(age) > get_exponent(range.evaluation_time - range.start);
+}
+
+void retain_evidence_streams(StreamTable& streams, const StreamRange& range, Timestamp next_evaluation_time) {
+  for (const StreamVersion& version : range.evidence_streams) {
+    Timestamp& needed_until = streams.find_stream(version.id)->needed_until;
+    needed_until = std::max(needed_until, next_evaluation_time + kEvaluationInterval);
+  }
+}
+
+// Returns the fields of a range on which the handling of its deferred tracks depends, besides its owner.
+auto get_track_conditions(const StreamRange& range) {
+  return std::tuple(range.state, range.verdict.has_unknown_candidate, range.may_be_media);
 }
 
 // The removal of a stream that eliminated an ended call does not make that call a candidate again.
@@ -366,7 +370,9 @@ Attributor::BindingChange Attributor::make_change(const MediaBinding& binding, c
       .nat_address = binding.is_offer() || binding.signaling_address == binding.peer.address
                          ? IpAddress{}
                          : binding.signaling_address,
-      .call = binding.call};
+      .call = binding.call,
+      .earliest_affected_time =
+          binding.call_start - kMaxStaleTime - (binding.hep.is_copy() ? binding.hep.get_max_delay() : 0)};
 }
 
 StreamTable::Slots Attributor::find_affected_slots(const BindingChange& change) const {
@@ -447,7 +453,7 @@ void Attributor::link_ended_bindings(const LegIdentity& identity) {
     add_binding(binding);
     for (const Endpoint& endpoint : binding.list_endpoints()) {
       for (const uint32_t index : state_.streams.find_undecided_slots(endpoint))
-        reopen_ranges(state_.streams.get_slot(index));
+        reopen_ranges(state_.streams.get_slot(index), 0);
     }
   }
 }
@@ -467,8 +473,17 @@ void Attributor::update_identity(const MediaBinding& previous, const MediaBindin
 }
 
 void Attributor::apply_change(const BindingChange& change) {
+  const bool is_shared = state_.streams.count_streams(change.endpoint) > kMaxUnsharedCount;
   for (const uint32_t index : find_affected_slots(change)) {
     Stream& stream = state_.streams.get_slot(index);
+    // Every call on a shared address would otherwise add a range to each undecided stream of the others.
+    if (is_shared && !change.has_party(stream.key.source) && !change.has_party(stream.key.destination)) {
+      if (!change.is_end && stream.ranges.back().start >= change.earliest_affected_time)
+        reopen_ranges(stream, change.earliest_affected_time);
+      continue;
+    }
+    if (stream.last_time < change.earliest_affected_time && stream.needs_new_range && !stream.has_shed_filter)
+      continue;
     // A callee's bindings do not name the root, and those of a partitioned B2BUA arrive after the verdict.
     for (StreamRange& range : stream.ranges) {
       if (range.verdict.is_attributed() && !range.verdict.is_attributed_to(change.call))
@@ -478,9 +493,9 @@ void Attributor::apply_change(const BindingChange& change) {
       // Without an SSRC, nothing would distinguish the next call's first packets.
       if (!stream.key.has_ssrc()) split_range(stream, change.time);
       if (stream.has_shed_filter) filters_.update_shed_filter(stream);
-      reopen_ranges(stream);
+      reopen_ranges(stream, change.earliest_affected_time);
     } else if (change.is_duplicate) {
-      reopen_ranges(stream);
+      reopen_ranges(stream, change.earliest_affected_time);
     } else if (!stream.find_range(change.time).verdict.is_attributed_to(change.call)) {
       const size_t range_index = stream.find_range_index(change.time);
       const bool is_running = stream.key.kind == StreamKind::kRtp &&
@@ -488,7 +503,7 @@ void Attributor::apply_change(const BindingChange& change) {
                               stream.get_run_start(range_index) < change.earliest_media_time;
       if (is_running) split_range(stream, change.earliest_media_time);
       split_range(stream, change.time);
-      reopen_ranges(stream);
+      reopen_ranges(stream, change.earliest_affected_time);
     }
   }
 }
@@ -547,9 +562,10 @@ void Attributor::apply_splits() {
   }
 }
 
-void Attributor::reopen_ranges(Stream& stream, int depth) {
+void Attributor::reopen_ranges(Stream& stream, Timestamp start, int depth) {
+  if (stream.last_time < start) return;
   bool has_reopened = false;
-  for (StreamRange& range : stream.ranges) {
+  for (StreamRange& range : std::span(stream.ranges).subspan(stream.find_range_index(start))) {
     if (range.verdict.is_attributed()) continue;
     has_reopened |= range.state == State::kFinal;
     if (range.state == State::kFinal) range.state = State::kProvisional;
@@ -558,7 +574,7 @@ void Attributor::reopen_ranges(Stream& stream, int depth) {
   }
   if (!has_reopened || depth == kMaxHopCount) return;
   for (const StreamId id : stream.dependents) {
-    if (Stream* dependent = state_.streams.find_stream(id)) reopen_ranges(*dependent, depth + 1);
+    if (Stream* dependent = state_.streams.find_stream(id)) reopen_ranges(*dependent, start, depth + 1);
   }
 }
 
@@ -569,17 +585,9 @@ void Attributor::evaluate_ranges() {
     apply_change(change);
     return true;
   });
-  // A forwarded copy depends on the verdict of the received stream.
-  std::vector<Stream*> sent_streams;
-  for (const StreamId id : state_.streams.take_queued_streams()) {
-    Stream& stream = *state_.streams.find_stream(id);
-    if (stream.is_received) {
-      evaluate_stream(stream, 0);
-    } else {
-      sent_streams.push_back(&stream);
-    }
-  }
-  for (Stream* stream : sent_streams) evaluate_stream(*stream, 0);
+  if (state_.coverage.has_silent_source(state_.now - kSilenceTimeout)) state_.late_evidence_time = state_.now;
+  if (state_.now % kEvaluationInterval == 0) apply_coverage_extension();
+  evaluate_due_streams();
   apply_splits();
   report_earlier_runs(state_.now);
   send_watermark_requests();
@@ -591,49 +599,21 @@ void Attributor::finalize_ranges() {
   is_input_finished_ = true;
   for (const Duration minimum_age : {kMinEvaluationAge, kMaxPendingTime}) {
     for (int pass = 0; pass < kMaxHopCount; ++pass) {
-      for (const StreamId id : state_.streams.take_queued_streams()) {
-        evaluate_stream(*state_.streams.find_stream(id), minimum_age);
+      const size_t change_count = state_.changed_ranges.size();
+      for (const StreamId id : state_.streams.list_scheduled_streams())
+        state_.streams.queue_stream(*state_.streams.find_stream(id));
+      for (const StreamId id : state_.streams.take_queued_streams())
+        evaluate_stream(*state_.streams.find_stream(id), Selection::kAll, minimum_age);
+      if (pass < kMaxHopCount / 2) {
+        apply_splits();
+      } else if (state_.changed_ranges.size() == change_count) {
+        break;
       }
-      if (pass < kMaxHopCount / 2) apply_splits();
     }
   }
   splits_.clear();
   report_earlier_runs(kMaxTimestamp);
   is_input_finished_ = false;
-}
-
-void Attributor::evaluate_stream(Stream& stream, Duration minimum_age) {
-  std::optional<size_t> first_changed_index;
-  for (size_t index = 0; index < stream.ranges.size(); ++index) {
-    const StreamRange& range = stream.ranges[index];
-    if (range.state == State::kFinal) continue;
-    const Duration age = std::max(state_.now - range.start, minimum_age);
-    const bool is_scheduled =
-        range.next_evaluation_time <= state_.now &&
-        (state_.now < state_.late_evidence_time + kLateEvidenceTime ||
-         age / kEvaluationInterval % get_interval_count(stream, index, range.next_evaluation_time) == 0);
-    const bool is_due = age >= kMinEvaluationAge && (is_scheduled || minimum_age > 0);
-    // The receiver does not wait for the verdict of unrelated UDP.
-    if (is_due && update_range(stream, index, age) && !first_changed_index &&
-        (stream.key.has_ssrc() || range.verdict.get_kind() != Verdict::Kind::kUnknown)) {
-      first_changed_index = index;
-    }
-    if (range.state != State::kFinal) state_.streams.queue_stream(stream);
-  }
-  if (std::ranges::all_of(stream.ranges,
-                          [](const StreamRange& range) { return range.verdict.is_attributed(); }))
-    state_.streams.mark_decided(stream);
-  if (!first_changed_index || !stream.is_sent || stream.key.kind == StreamKind::kIcmp) return;
-  const IpAddress& destination = stream.key.destination.address;
-  if (!state_.find_remote_owner(destination, state_.now)) return;
-  // Each node that has had a floating address since the range began can have received its packets.
-  const TimeRange times = {stream.ranges[*first_changed_index].start, state_.now + 1};
-  for (const AddressOwner* owner :
-       state_.topology->list_owners(destination, times, AddressOwner::Basis::kSendsMedia)) {
-    if (owner->node != state_.options.node)
-      send_attribution(stream, *first_changed_index, owner->node,
-                       make_peer_key(stream, *state_.topology, state_.now));
-  }
 }
 
 bool Attributor::update_range(Stream& stream, size_t range_index, Duration age) {
@@ -658,15 +638,9 @@ bool Attributor::update_range(Stream& stream, size_t range_index, Duration age) 
   range.is_relayed = evaluation.is_relayed;
   range.follows_takeover = evaluation.follows_takeover;
   range.evidence_streams = std::move(evaluation.evidence_streams);
-  const int64_t interval_count = get_interval_count(stream, range_index, state_.now + kEvaluationInterval);
-  for (const StreamVersion& version : range.evidence_streams) {
-    Timestamp& needed_until = state_.streams.find_stream(version.id)->needed_until;
-    needed_until = std::max(needed_until, state_.now + (interval_count + 1) * kEvaluationInterval);
-  }
-  // A node that lags behind this one cannot answer yet, so the request is repeated at doubling intervals.
-  const bool is_request_due =
-      std::has_single_bit(static_cast<uint64_t>(age / kEvaluationInterval)) &&
-      (range.state == State::kProvisional || age % kEvaluationInterval < kTickInterval);
+  state_.evaluation_cost += evaluation.cost;
+  const bool is_request_due = has_age_doubled(range, age);
+  const Timestamp previous_evaluation_time = std::exchange(range.evaluation_time, state_.now);
   range.needs_request |= (range.state == State::kProvisional || age > kAnswerWindow) && is_request_due;
   if (evaluation.awaits_upstream && age >= kRequestAge && std::exchange(range.needs_request, false)) {
     range.has_sent_request = true;
@@ -687,19 +661,24 @@ bool Attributor::update_range(Stream& stream, size_t range_index, Duration age) 
   const bool was_pending = range.state == State::kPending;
   if (was_pending && evaluation.verdict.get_kind() == Verdict::Kind::kAmbiguous && age < kMaxPendingTime &&
       !is_verdict_urgent(state_, stream, range_index)) {
+    retain_evidence_streams(state_.streams, range, state_.now + kEvaluationInterval);
     return false;
   }
+  const auto previous_conditions = get_track_conditions(range);
   const bool is_changed = was_pending || !evaluation.verdict.has_same_owner(range.verdict);
   range.verdict.has_unknown_candidate = evaluation.verdict.has_unknown_candidate;
   if (is_changed) set_verdict(stream, range_index, evaluation);
-  if (is_changed && interval_count > 1) state_.late_evidence_time = state_.now;
+  const bool is_punctual = was_pending && age <= kMaxProvisionalAge;
+  if (!is_punctual && (is_changed || range.next_evaluation_time == 0)) range.change_time = state_.now;
   // A node that is cut off can have bindings although it has never sent one here.
   if (state_.is_isolated() && !range.verdict.is_attributed()) {
     range.verdict.has_unknown_candidate = true;
     range.may_be_media |= may_be_media(state_.streams, stream);
   }
   range.upstream_wait_time = find_upstream_wait_time(state_, range, evaluation.awaits_upstream);
-  if (state_.coverage.has_silent_source(std::max(range.start, state_.now - kSilenceTimeout))) {
+  const bool has_late_evidence = age > kMaxProvisionalAge && range.change_time > previous_evaluation_time;
+  if (has_late_evidence ||
+      state_.coverage.has_silent_source(std::max(range.start, state_.now - kSilenceTimeout))) {
     range.remaining_evaluation_count = kEvaluationCountAfterSilence;
   } else if (range.remaining_evaluation_count > 0) {
     --range.remaining_evaluation_count;
@@ -711,7 +690,10 @@ bool Attributor::update_range(Stream& stream, size_t range_index, Duration age) 
        state_.now < stream.get_last_packet_time(range_index) + kMaxContestedTime) ||
       has_undecided_origin(state_, range) || can_binding_arrive(state_, stream, range, age);
   range.state = range.verdict.is_attributed() || !can_change ? State::kFinal : State::kProvisional;
-  range.next_evaluation_time = state_.now + kEvaluationInterval;
+  range.next_evaluation_time = find_next_evaluation_time(range, evaluation.deadline);
+  retain_evidence_streams(state_.streams, range, range.next_evaluation_time);
+  if (is_changed || get_track_conditions(range) != previous_conditions)
+    state_.changed_ranges.push_back({stream.id, {range.start, stream.get_last_packet_time(range_index) + 1}});
   if (is_changed || range.state == State::kFinal) trace_verdict(state_, stream, range, evaluation.evidence);
   return is_changed;
 }
@@ -741,7 +723,8 @@ void Attributor::set_verdict(Stream& stream, size_t range_index, Evaluation& eva
   }
   if (!was_provisional) return;
   for (const StreamId id : stream.dependents) {
-    if (Stream* dependent = state_.streams.find_stream(id)) reopen_ranges(*dependent);
+    if (Stream* dependent = state_.streams.find_stream(id))
+      reopen_ranges(*dependent, range.start - kTimeTolerance);
   }
 }
 

@@ -7,6 +7,12 @@ namespace callcap {
 
 // A range is not pending at this age, even if evidence is still missing.
 inline constexpr Duration kMaxPendingTime = 6 * kSecond;
+// Further ages of a range.
+inline constexpr Duration kMinEvaluationAge = kSecond;
+inline constexpr Duration kMaxProvisionalAge = kMaxPendingTime + 2 * kSecond;
+// No event announces some evidence, such as the verdict of a stream on another port, so an unchanged
+// provisional range is still evaluated at this interval.
+inline constexpr Duration kMaxEvaluationInterval = 16 * kSecond;
 
 // Splits stream ranges when evidence changes, decides when to evaluate them, and exchanges their verdicts
 // with other nodes.
@@ -30,6 +36,9 @@ class Attributor {
   void serialize(auto& archive) { archive(changes_, late_bindings_, earlier_runs_); }
 
  private:
+  // The ranges of a stream that are evaluated.
+  enum class Selection : uint8_t { kNewEvidence, kDue, kAll };
+
   // The start or end of a binding, which takes effect when the engine's time reaches it.
   struct BindingChange {
     Timestamp time = 0;
@@ -39,10 +48,15 @@ class Attributor {
     IpAddress nat_address;  // The source of the peer's SIP if that is not in `peer`, or unspecified.
     CallReference call;
     bool is_end = false;
-    bool is_duplicate = false;  // Another node has already reported the same start.
+    bool is_duplicate = false;             // Another node has already reported the same start.
+    Timestamp earliest_affected_time = 0;  // The binding cannot decide the owner of earlier packets.
 
+    bool has_party(const Endpoint& address) const {
+      return address == peer || address.address == nat_address;
+    }
     void serialize(auto& archive) {
-      archive(time, earliest_media_time, endpoint, peer, nat_address, call, is_end, is_duplicate);
+      archive(time, earliest_media_time, endpoint, peer, nat_address, call, is_end, is_duplicate,
+              earliest_affected_time);
     }
   };
 
@@ -88,7 +102,8 @@ class Attributor {
   // Makes a range pending again, unless its slice has been cut.
   void revoke_verdict(Stream& stream, StreamRange& range);
   void apply_splits();
-  void reopen_ranges(Stream& stream, int depth = 0);
+  // Makes the ranges without an owner due, if they have packets from `start` on.
+  void reopen_ranges(Stream& stream, Timestamp start, int depth = 0);
   void apply_attribution(Stream& stream, const pb::StreamAttribution& received,
                          const UpstreamAttribution& upstream);
   void send_watermark_requests();
@@ -97,10 +112,23 @@ class Attributor {
   void hand_over_verdict(const std::string& sender, const pb::MediaItem& request_item);
   void answer_request(const std::string& sender, const pb::MediaItem& request_item);
 
-  void evaluate_stream(Stream& stream, Duration minimum_age);
+  // Evaluates the queued streams, and then the scheduled ones by their due time, each within a budget.
+  void evaluate_due_streams();
+  void evaluate_stream(Stream& stream, Selection selection, Duration minimum_age = 0);
+  // The budget must not let a copy be decided from an outdated verdict of its original.
+  void evaluate_overdue_inputs(const StreamRange& range);
+  // Queues `stream` if it has an urgent range, and sets its due time. A range that is still due keeps
+  // `previous_due_time`.
+  void schedule_stream(Stream& stream, Timestamp previous_due_time);
+  // Makes the provisional ranges due for whose time a watermark has arrived.
+  void apply_coverage_extension();
+  // `deadline` is that of the range's evaluation.
+  Timestamp find_next_evaluation_time(const StreamRange& range, Timestamp deadline) const;
   // Returns true if the range got a new verdict.
   bool update_range(Stream& stream, size_t range_index, Duration age);
   void set_verdict(Stream& stream, size_t range_index, Evaluation& evaluation);
+  // Sends the verdicts from `first_range_index` on to the nodes that receive `stream`.
+  void send_verdicts(const Stream& stream, size_t first_range_index);
   // `destination` knows the stream by `peer_key`.
   void send_attribution(const Stream& stream, size_t first_range_index, const std::string& destination,
                         const StreamKey& peer_key);

@@ -7,6 +7,7 @@
 #include "attribution/peer_table.h"
 #include "correlate/engine.h"
 #include "correlate/stream_table.h"
+#include "slicing/interface.h"
 
 namespace callcap {
 
@@ -24,7 +25,7 @@ struct EngineState {
   Timestamp last_packet_time = 0;
   Timestamp delayed_until = 0;        // The end of the last CaptureLoss::Scope::kFilterDelay.
   Timestamp last_isolation_time = 0;  // See Engine::report_isolation.
-  // When a proxy last ended a long silence, or an old range got another verdict.
+  // The last time at which the bindings of a silent proxy were outstanding.
   Timestamp late_evidence_time = 0;
   StreamTable streams;
   BindingTable bindings;
@@ -32,6 +33,8 @@ struct EngineState {
   EvidenceCoverage coverage;
   DialogEndFinder find_dialog_end;
   size_t deferred_byte_count = 0;
+  uint64_t evaluation_cost = 0;
+  std::vector<ChangedRange> changed_ranges;  // Of the current tick.
 
   EngineStatistics statistics;
   EngineOutput output;

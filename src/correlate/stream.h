@@ -58,9 +58,10 @@ struct Stream : PacketState {
   FaxStatistics fax_statistics;
   std::vector<Timestamp> icmp_times;
 
-  bool is_queued = false;      // For evaluation of its ranges.
-  bool is_pinned = false;      // See StreamOwners.
-  Timestamp needed_until = 0;  // As evidence for a provisional range.
+  bool is_queued = false;              // For evaluation of its ranges.
+  Timestamp due_time = kMaxTimestamp;  // Of the next evaluation, if it is scheduled.
+  bool is_pinned = false;              // See StreamOwners.
+  Timestamp needed_until = 0;          // As evidence for a provisional range.
   bool has_shed_filter = false;
   Timestamp shed_until = 0;  // A shed filter may have hidden packets before this time.
 
@@ -74,7 +75,7 @@ struct Stream : PacketState {
     if (id.generation == 0) return;
     archive(static_cast<PacketState&>(*this), errors, rtp_statistics, rtcp_statistics, fax_statistics,
             icmp_times, is_queued, is_pinned, needed_until, has_shed_filter, shed_until, header_hash,
-            is_in_hash_index);
+            is_in_hash_index, due_time);
   }
 };
 

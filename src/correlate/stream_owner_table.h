@@ -22,6 +22,9 @@ class StreamOwnerTable final : public StreamOwners {
                    range.released = enclose_ranges(range.released, overlap);
                  });
   }
+  std::vector<ChangedRange> take_changed_ranges() override {
+    return std::exchange(state_.changed_ranges, {});
+  }
   const std::string* find_remote_owner(const IpAddress& address, Timestamp time) const override {
     return state_.find_remote_owner(address, time);
   }

@@ -58,9 +58,10 @@ void StreamSweeper::remove_all_streams() {
 }
 
 void StreamSweeper::expire_evidence() {
-  state_.bindings.expire_bindings(state_.now,
+  const Timestamp evaluated_until = state_.streams.get_evaluated_until(state_.now);
+  state_.bindings.expire_bindings(evaluated_until,
                                   [this](const MediaBinding& binding) { return is_binding_needed(binding); });
-  state_.peers.expire_entries(state_.now, [this](const StreamKey& peer_key) {
+  state_.peers.expire_entries(evaluated_until, [this](const StreamKey& peer_key) {
     return std::ranges::any_of(
         state_.streams.find_undecided_slots(peer_key.destination), [&](uint32_t index) {
           return make_peer_key(state_.streams.get_slot(index), *state_.topology, state_.now) == peer_key;
@@ -118,14 +119,19 @@ size_t StreamSweeper::report_ended_ranges(Stream& stream, Timestamp horizon) {
 }
 
 bool StreamSweeper::is_first_range_needed(const Stream& stream) const {
-  if (stream.is_pinned) return true;
+  if (stream.is_pinned || stream.due_time <= state_.now) return true;
   const Timestamp end = stream.get_last_packet_time(0);
+  // An evaluation that its budget delays must find the streams that existed at its due time.
+  const Timestamp evaluated_until = state_.streams.get_evaluated_until(state_.now);
+  const bool may_be_read_late =
+      state_.streams.find_due_stream(state_.now) &&
+      (end + kStreamIdleTimeout > evaluated_until || evaluated_until <= state_.late_evidence_time + kSecond);
   // A delayed binding can make any stream of its time evidence.
-  const bool may_be_needed = awaits_retransmission(stream, state_.now) ||
+  const bool may_be_needed = may_be_read_late || awaits_retransmission(stream, state_.now) ||
                              (stream.key.has_ssrc() && state_.coverage.has_silent_source(end));
-  const Duration retention = stream.needed_until > state_.now ? kMaxPartitionDuration
-                             : may_be_needed                  ? kSpeculativeRetention
-                                                              : 0;
+  const Duration retention = stream.needed_until > evaluated_until ? kMaxPartitionDuration
+                             : may_be_needed                       ? kSpeculativeRetention
+                                                                   : 0;
   return retention != 0 && end + retention > state_.now &&
          state_.streams.get_stream_count() < StreamTable::kMaxStreamCount / 4;
 }

@@ -33,6 +33,7 @@ void StreamTable::add_to_indexes(const Stream& stream) {
                                  hash_hosts(stream.key.source.address, stream.key.destination.address),
                                  !std::ranges::all_of(stream.ranges, is_attributed)};
   indexes_by_key_[stream.key] = stream.id.index;
+  if (stream.due_time != kMaxTimestamp) schedule_.insert(make_schedule_entry(stream));
   if (stream.is_in_hash_index) indexes_by_hash_[stream.header_hash] = stream.id.index;
   indexes_by_endpoint_[stream.key.source].push_back(stream.id.index);
   indexes_by_endpoint_[stream.key.destination].push_back(stream.id.index);
@@ -40,6 +41,7 @@ void StreamTable::add_to_indexes(const Stream& stream) {
 
 void StreamTable::remove_stream(Stream& stream) {
   indexes_by_key_.erase(stream.key);
+  set_due_time(stream, kMaxTimestamp);
   remove_from_hash_index(stream);
   for (const Endpoint& endpoint : {stream.key.source, stream.key.destination}) {
     const auto entry = indexes_by_endpoint_.find(endpoint);
@@ -126,6 +128,28 @@ std::vector<StreamId> StreamTable::take_queued_streams() {
   std::erase_if(queued_streams_, [this](StreamId id) { return !is_valid(id); });
   for (const StreamId id : queued_streams_) streams_[id.index].is_queued = false;
   return std::exchange(queued_streams_, {});
+}
+
+void StreamTable::set_due_time(Stream& stream, Timestamp time) {
+  if (time == stream.due_time) return;
+  if (stream.due_time != kMaxTimestamp) schedule_.erase(make_schedule_entry(stream));
+  stream.due_time = time;
+  if (time != kMaxTimestamp) schedule_.insert(make_schedule_entry(stream));
+}
+
+Stream* StreamTable::find_due_stream(Timestamp now) {
+  return schedule_.empty() || schedule_.begin()->due_time > now ? nullptr
+                                                                : find_stream(schedule_.begin()->id);
+}
+
+Timestamp StreamTable::get_evaluated_until(Timestamp now) const {
+  return schedule_.empty() ? now : std::min(now, schedule_.begin()->due_time);
+}
+
+std::vector<StreamId> StreamTable::list_scheduled_streams() const {
+  std::vector<StreamId> ids;
+  for (const ScheduleEntry& entry : schedule_) ids.push_back(entry.id);
+  return ids;
 }
 
 void StreamTable::rebuild_indexes() {

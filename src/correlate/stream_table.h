@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <span>
@@ -64,9 +65,16 @@ class StreamTable final : public StreamIndex {
   // Counts the calls of set_header_hash.
   uint64_t get_cache_version() const { return cache_version_; }
 
-  // Adds `stream` to the streams that have ranges to evaluate.
+  // Adds `stream` to the streams whose ranges are examined at the next tick.
   void queue_stream(Stream& stream);
   std::vector<StreamId> take_queued_streams();
+  // Schedules `stream` for `time`, or removes it from the schedule if that is kMaxTimestamp.
+  void set_due_time(Stream& stream, Timestamp time);
+  // Returns the first stream of the schedule, or null if it is not due at `now`.
+  Stream* find_due_stream(Timestamp now);
+  // Returns the time before which all scheduled evaluations have taken place, which is at most `now`.
+  Timestamp get_evaluated_until(Timestamp now) const;
+  std::vector<StreamId> list_scheduled_streams() const;
   // Call it when all ranges of `stream` are attributed.
   void mark_decided(const Stream& stream) { summaries_[stream.id.index].is_undecided = false; }
 
@@ -81,6 +89,18 @@ class StreamTable final : public StreamIndex {
     bool is_undecided = false;
   };
 
+  // A forwarded copy follows the received stream, on whose verdict it depends.
+  struct ScheduleEntry {
+    Timestamp due_time = 0;
+    bool is_only_sent = false;
+    StreamId id;
+
+    auto operator<=>(const ScheduleEntry&) const = default;
+  };
+
+  static ScheduleEntry make_schedule_entry(const Stream& stream) {
+    return {stream.due_time, !stream.is_received, stream.id};
+  }
   StreamList make_list(std::span<const uint32_t> slots) const;
   bool is_valid(StreamId id) const { return id.generation != 0 && streams_[id.index].id == id; }
   void add_to_indexes(const Stream& stream);
@@ -91,6 +111,7 @@ class StreamTable final : public StreamIndex {
   std::vector<uint32_t> free_slots_;
   uint32_t last_generation_ = 0;
   std::vector<StreamId> queued_streams_;
+  absl::btree_set<ScheduleEntry> schedule_;
   absl::flat_hash_map<StreamKey, uint32_t> indexes_by_key_;
   absl::flat_hash_map<uint32_t, uint32_t> indexes_by_hash_;
   uint64_t cache_version_ = 0;

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "base/partition_limit.h"
@@ -17,8 +18,8 @@ using Storage = DeferredTrack::Storage;
 
 // From the end of a slice. Its withheld packets are stored before their call can be sealed.
 constexpr Duration kMemoryRetention = 25 * kSecond;
-// A track that can belong to a call stays for up to kMaxPartitionDuration instead. Each one takes time in
-// every second, so beyond kMaxLastingTrackCount the oldest are evicted.
+// A track that can belong to a call stays for up to kMaxPartitionDuration instead. Each one takes space
+// in every checkpoint, so beyond kMaxLastingTrackCount the oldest are evicted.
 constexpr Duration kMaxRetention = 5 * kMinute;
 constexpr size_t kMaxLastingTrackCount = 100'000;
 // Retained packets beyond this size are stored early, so that the others fit in a checkpoint.
@@ -134,6 +135,7 @@ void DeferredTracks::add_track(DeferredTrack track) {
 void DeferredTracks::resolve_tracks(Timestamp now, size_t byte_limit) {
   now_ = now;
   is_flushing_ = byte_limit == 0;
+  for (const ChangedRange& change : owners_.take_changed_ranges()) mark_changed_tracks(change);
   const size_t retained_count = retained_tracks_.size();
   resolve_blocking_tracks();
   // What a checkpoint has omitted must be stored before the coverage passes it, where a replay stops.
@@ -152,7 +154,8 @@ void DeferredTracks::resolve_blocking_tracks() {
     if (summary.has_pending || (now_ < cut_time && !is_flushing_)) {
       blocking_tracks_.push_back(std::move(track));
     } else if (summary.has_provisional) {
-      retain_track(std::move(track), summary);
+      apply_verdicts(track, summary);
+      retain_track(std::move(track));
     } else {
       release_track(track);
     }
@@ -160,72 +163,124 @@ void DeferredTracks::resolve_blocking_tracks() {
 }
 
 void DeferredTracks::resolve_retained_tracks(size_t byte_limit) {
-  size_t later_count = retained_tracks_.size();
   const size_t unstored_limit = get_unstored_limit(byte_limit);
   size_t unstored_size = 0;
-  for (DeferredTrack& track : std::exchange(retained_tracks_, {})) {
-    const OwnershipSummary summary = summarize_ownership(get_stream(track), track.range);
-    const TimeRange slice = get_slice_range(track.get_slice());
-    const bool is_lasting =
-        --later_count < kMaxLastingTrackCount &&
-        (track.storage != Storage::kNone || can_belong_to_call(get_stream(track), summary));
-    if (track.is_part ? summarize_ownership(get_stream(track), slice).is_final() : summary.is_final()) {
-      release_track(track);
+  for (const TrackIterator track : list_due_tracks()) {
+    const StreamHistory& stream = get_stream(*track);
+    const OwnershipSummary summary = summarize_ownership(stream, track->range);
+    const TimeRange slice = get_slice_range(track->get_slice());
+    const bool is_lasting = track->storage != Storage::kNone || can_belong_to_call(stream, summary);
+    if (track->is_part ? summarize_ownership(stream, slice).is_final() : summary.is_final()) {
+      DeferredTrack released = take_retained_track(track);
+      release_track(released);
     } else if (slice.end + (is_lasting ? kMaxPartitionDuration : kMaxRetention) < now_) {
       evict_track(track);
     } else {
-      const bool lacks_memory = byte_count_ > byte_limit;
-      const bool is_old = slice.end + kMemoryRetention <= now_;
-      if (can_store_packets(track)) unstored_size += track.get_byte_count();
-      retain_track(std::move(track), summary);
-      if (lacks_memory || is_old || unstored_size > unstored_limit) store_last_track(lacks_memory || is_old);
+      const bool is_overdue = byte_count_ > byte_limit || slice.end + kMemoryRetention <= now_;
+      if (track->due_time == 0) apply_verdicts(*track, summary);
+      set_due_time(track, find_due_time(*track));
+      if (!can_store_packets(*track)) continue;
+      unstored_size += track->get_byte_count();
+      if (is_overdue || unstored_size > unstored_limit) store_track(track, is_overdue);
     }
   }
-  auto next = retained_tracks_.begin();
-  while (next != retained_tracks_.end() && byte_count_ > byte_limit) evict_track(*next++);
-  retained_tracks_.erase(retained_tracks_.begin(), next);
+  const auto has_excess_track = [&] {
+    return retained_tracks_.size() > kMaxLastingTrackCount &&
+           get_slice_range(retained_tracks_.front().get_slice()).end + kMaxRetention < now_;
+  };
+  while (!retained_tracks_.empty() && (byte_count_ > byte_limit || has_excess_track()))
+    evict_track(retained_tracks_.begin());
 }
 
-void DeferredTracks::retain_track(DeferredTrack deferred, const OwnershipSummary& summary) {
+std::vector<DeferredTracks::TrackIterator> DeferredTracks::list_due_tracks() const {
+  std::vector<std::pair<uint64_t, TrackIterator>> due_tracks;
+  for (const auto& [key, track] : schedule_) {
+    if (key.first > now_) break;
+    due_tracks.emplace_back(key.second, track);
+  }
+  std::ranges::sort(due_tracks, {}, [](const auto& entry) { return entry.first; });
+  const auto tracks = std::views::values(due_tracks);
+  return {tracks.begin(), tracks.end()};
+}
+
+void DeferredTracks::mark_changed_tracks(const ChangedRange& change) {
+  const auto stream = streams_.find(change.stream);
+  if (stream == streams_.end()) return;
+  for (const TrackIterator track : stream->second.retained_tracks) {
+    if (get_slice_range(track->get_slice()).overlaps(change.range)) set_due_time(track, 0);
+  }
+}
+
+void DeferredTracks::set_due_time(TrackIterator track, Timestamp time) {
+  if (time == track->due_time) return;
+  schedule_.erase({std::exchange(track->due_time, time), track->sequence_number});
+  schedule_.emplace(std::pair(time, track->sequence_number), track);
+}
+
+Timestamp DeferredTracks::find_due_time(const DeferredTrack& deferred) const {
+  const Timestamp end = get_slice_range(deferred.get_slice()).end;
+  // Packets that wait to be stored count against kMaxUnstoredSize in every pass.
+  if (can_store_packets(deferred)) return end;
+  // A later packet of the stream can show that it is media.
+  if (deferred.is_in_memory() && now_ < end + kMemoryRetention) return end + kMemoryRetention;
+  return end + (now_ <= end + kMaxRetention ? kMaxRetention : kMaxPartitionDuration) + 1;
+}
+
+void DeferredTracks::retain_track(DeferredTrack deferred) {
+  add_to_indexes(retained_tracks_.insert(retained_tracks_.end(), std::move(deferred)));
+}
+
+void DeferredTracks::add_to_indexes(TrackIterator track) {
+  track->sequence_number = ++last_sequence_number_;
+  schedule_.emplace(std::pair(track->due_time, track->sequence_number), track);
+  streams_.at(track->stream).retained_tracks.push_back(track);
+}
+
+DeferredTrack DeferredTracks::take_retained_track(TrackIterator track) {
+  schedule_.erase({track->due_time, track->sequence_number});
+  std::erase(streams_.at(track->stream).retained_tracks, track);
+  DeferredTrack deferred = std::move(*track);
+  retained_tracks_.erase(track);
+  return deferred;
+}
+
+void DeferredTracks::apply_verdicts(DeferredTrack& deferred, const OwnershipSummary& summary) {
   if (deferred.is_part && summary.sole_owner) claim_packets(deferred, summary.sole_owner->get_call());
   if (summary.has_captured) emit_packets(deferred);
   if ((summary.has_captured || summary.has_candidates) && report_gaps(deferred))
     report_owners(deferred, /*is_final=*/false);
   unblock_coverage(deferred, true);
-  retained_tracks_.push_back(std::move(deferred));
 }
 
-void DeferredTracks::store_last_track(bool is_overdue) {
-  DeferredTrack& deferred = retained_tracks_.back();
-  if (!can_store_packets(deferred)) return;
+void DeferredTracks::store_track(TrackIterator track, bool is_overdue) {
   const OwnershipSummary summary =
-      summarize_ownership(get_stream(deferred), get_slice_range(deferred.get_slice()));
-  if (summary.range_count == 1 && deferred.emitted_ranges.empty()) {
-    store_packets(deferred);
-    free_packets(deferred);
-    report_owners(deferred, /*is_final=*/false);
+      summarize_ownership(get_stream(*track), get_slice_range(track->get_slice()));
+  if (summary.range_count == 1 && track->emitted_ranges.empty()) {
+    store_packets(*track);
+    free_packets(*track);
+    report_owners(*track, /*is_final=*/false);
+    set_due_time(track, find_due_time(*track));
   } else if (is_overdue || !summary.has_unknown_candidate) {
     // A part can be claimed only as a whole, and the binding of an unknown call can divide it.
-    store_parts();
+    store_parts(track);
   }
 }
 
-void DeferredTracks::store_parts() {
-  const DeferredTrack& whole = retained_tracks_.back();
-  std::vector<DeferredTrack> parts = make_parts(get_stream(whole), whole);
+void DeferredTracks::store_parts(TrackIterator track) {
+  std::vector<DeferredTrack> parts = make_parts(get_stream(*track), *track);
   if (parts.empty() || parts.size() > kMaxPartCount) return;
+  const DeferredTrack whole = take_retained_track(track);
   streams_.at(whole.stream).track_count += parts.size() - 1;
   byte_count_ -= whole.get_byte_count();
   visit_ranges(get_stream(whole), whole.range, [&](const StreamRange& range, const TimeRange& overlap) {
     if (range.verdict.is_attributed()) owners_.mark_released(whole.stream, overlap);
   });
-  retained_tracks_.pop_back();
   for (DeferredTrack& part : parts) {
     byte_count_ += part.get_byte_count();
     store_packets(part);
     free_packets(part);
     report_owners(part, /*is_final=*/false);
-    retained_tracks_.push_back(std::move(part));
+    retain_track(std::move(part));
   }
 }
 
@@ -268,7 +323,8 @@ void DeferredTracks::add_owners_record(const DeferredTrack& deferred,
   }
 }
 
-void DeferredTracks::evict_track(DeferredTrack& deferred) {
+void DeferredTracks::evict_track(TrackIterator track) {
+  DeferredTrack deferred = take_retained_track(track);
   Timestamp& evicted_until = streams_.at(deferred.stream).evicted_until;
   evicted_until = std::max(evicted_until, deferred.range.end);
   release_track(deferred);
@@ -559,30 +615,33 @@ size_t DeferredTracks::get_retained_byte_count() const {
 }
 
 void DeferredTracks::save_packets(size_t& byte_limit, std::vector<SavedTrack>& saved) const {
-  for (const std::vector<DeferredTrack>* tracks : {&blocking_tracks_, &retained_tracks_}) {
-    for (const DeferredTrack& deferred : *tracks) {
-      if (!deferred.is_in_memory() || deferred.get_byte_count() > byte_limit ||
-          !awaits_owner(get_stream(deferred), deferred.range))
-        continue;
-      byte_limit -= deferred.get_byte_count();
-      saved.push_back({deferred.stream, deferred.get_slice(), deferred.track,
-                       std::string(as_text(deferred.payloads.get_view()))});
-    }
-  }
+  const auto save_track = [&](const DeferredTrack& deferred) {
+    if (!deferred.is_in_memory() || deferred.get_byte_count() > byte_limit ||
+        !awaits_owner(get_stream(deferred), deferred.range))
+      return;
+    byte_limit -= deferred.get_byte_count();
+    saved.push_back({deferred.stream, deferred.get_slice(), deferred.track,
+                     std::string(as_text(deferred.payloads.get_view()))});
+  };
+  std::ranges::for_each(blocking_tracks_, save_track);
+  std::ranges::for_each(retained_tracks_, save_track);
 }
 
 void DeferredTracks::restore_packets(std::span<SavedTrack> saved) {
   std::map<std::tuple<StreamId, int64_t, uint32_t>, SavedTrack*> saved_by_key;
   for (SavedTrack& item : saved) saved_by_key[{item.stream, item.slice, item.track.key}] = &item;
-  for (std::vector<DeferredTrack>* tracks : {&blocking_tracks_, &retained_tracks_}) {
-    for (DeferredTrack& deferred : *tracks) {
-      if (const auto entry =
-              saved_by_key.extract({deferred.stream, deferred.get_slice(), deferred.track.key})) {
-        deferred.track = std::move(entry.mapped()->track);
-        deferred.payloads = SharedBytes(std::move(entry.mapped()->payloads));
-      }
-      byte_count_ += deferred.get_byte_count();
+  const auto restore_track = [&](DeferredTrack& deferred) {
+    if (const auto entry =
+            saved_by_key.extract({deferred.stream, deferred.get_slice(), deferred.track.key})) {
+      deferred.track = std::move(entry.mapped()->track);
+      deferred.payloads = SharedBytes(std::move(entry.mapped()->payloads));
     }
+    byte_count_ += deferred.get_byte_count();
+  };
+  std::ranges::for_each(blocking_tracks_, restore_track);
+  for (auto track = retained_tracks_.begin(); track != retained_tracks_.end(); ++track) {
+    restore_track(*track);
+    add_to_indexes(track);
   }
 }
 

@@ -1,5 +1,9 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
+#include <list>
+
 #include "slicing/fragment_builder.h"
 #include "slicing/ownership_summary.h"
 #include "slicing/packet_ledger.h"
@@ -35,6 +39,9 @@ struct DeferredTrack {
   bool is_claimed = false;  // A claimed part stays until the other ranges of its slice are final.
   Track track;              // Has no packets once they are stored, or if a restored checkpoint omitted them.
   SharedBytes payloads;
+  // When a retained track is examined again. It is 0 if a verdict of its slice has changed.
+  Timestamp due_time = 0;
+  uint64_t sequence_number = 0;  // Increases along the retained tracks.
 
   int64_t get_slice() const { return callcap::get_slice(range.start); }
   bool is_in_memory() const { return !track.packets.empty(); }
@@ -46,7 +53,7 @@ struct DeferredTrack {
   }
   void serialize(auto& archive) {
     archive(stream, range, blocks_coverage, storage, packet_count, candidate_gaps, owner_gaps, track.key,
-            published_ranges, is_part, emitted_counts, emitted_ranges, is_claimed);
+            published_ranges, is_part, emitted_counts, emitted_ranges, is_claimed, due_time);
   }
 };
 
@@ -80,10 +87,13 @@ class DeferredTracks {
   uint64_t get_slice_gap_key(const StreamHistory& stream, int64_t slice) const;
 
  private:
+  using TrackIterator = std::list<DeferredTrack>::iterator;
+
   struct StreamState {
     uint32_t track_count = 0;
     Timestamp stored_until = 0;   // Some packets before this time were stored as withheld.
     Timestamp evicted_until = 0;  // Some tracks before this time were released without a final verdict.
+    std::vector<TrackIterator> retained_tracks;
 
     void serialize(auto& archive) { archive(track_count, stored_until, evicted_until); }
   };
@@ -99,14 +109,23 @@ class DeferredTracks {
 
   void resolve_blocking_tracks();
   void resolve_retained_tracks(size_t byte_limit);
-  void retain_track(DeferredTrack deferred, const OwnershipSummary& summary);
-  // Stores the packets of the last retained track, and frees their memory. Unless `is_overdue`, a track
-  // with several ranges waits for missing bindings.
-  void store_last_track(bool is_overdue);
-  // Replaces the last retained track with a stored part for each of its ranges that has no owner.
-  void store_parts();
+  // Returns the retained tracks whose due time has come, in their order.
+  std::vector<TrackIterator> list_due_tracks() const;
+  void mark_changed_tracks(const ChangedRange& change);
+  void set_due_time(TrackIterator track, Timestamp time);
+  Timestamp find_due_time(const DeferredTrack& deferred) const;
+  void retain_track(DeferredTrack deferred);
+  void add_to_indexes(TrackIterator track);
+  DeferredTrack take_retained_track(TrackIterator track);
+  // Emits, claims and reports what the current verdicts say about a track that stays.
+  void apply_verdicts(DeferredTrack& deferred, const OwnershipSummary& summary);
+  // Stores the packets of a retained track, and frees their memory. Unless `is_overdue`, a track with several
+  // ranges waits for missing bindings.
+  void store_track(TrackIterator track, bool is_overdue);
+  // Replaces a retained track with a stored part for each of its ranges that has no owner.
+  void store_parts(TrackIterator track);
   void claim_packets(DeferredTrack& deferred, const CallReference& call);
-  void evict_track(DeferredTrack& deferred);
+  void evict_track(TrackIterator track);
   void release_track(DeferredTrack& deferred);
   void unblock_coverage(DeferredTrack& deferred, bool is_retained);
 
@@ -139,7 +158,10 @@ class DeferredTracks {
   PacketLedger& ledger_;
   SlicingOutput& output_;
   std::vector<DeferredTrack> blocking_tracks_;
-  std::vector<DeferredTrack> retained_tracks_;
+  std::list<DeferredTrack> retained_tracks_;  // The oldest first.
+  absl::btree_map<std::pair<Timestamp, uint64_t>, TrackIterator>
+      schedule_;  // By due time and sequence number.
+  uint64_t last_sequence_number_ = 0;
   std::map<StreamId, StreamState> streams_;  // Those that have a track.
   size_t byte_count_ = 0;
 

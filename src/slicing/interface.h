@@ -17,6 +17,12 @@ struct FragmentOptions {
   bool stores_withheld_packets = true;
 };
 
+// The packets of a stream whose verdict has changed or has become final.
+struct ChangedRange {
+  StreamId stream;
+  TimeRange range;
+};
+
 // The verdicts about one node's streams.
 class StreamOwners {
  public:
@@ -26,6 +32,8 @@ class StreamOwners {
   virtual void set_pinned(StreamId id, bool is_pinned) = 0;
   // Reports that a later verdict can no longer obtain the stream's packets in `range`.
   virtual void mark_released(StreamId id, const TimeRange& range) = 0;
+  // Returns the changes since the previous call.
+  virtual std::vector<ChangedRange> take_changed_ranges() = 0;
   // Returns the other node that owns `address`, or null.
   virtual const std::string* find_remote_owner(const IpAddress& address, Timestamp time) const = 0;
 

@@ -9,15 +9,21 @@ namespace {
 // Has one stream without an owner, unless the test removes it.
 class SingleStream : public StreamOwners {
  public:
-  const StreamHistory* find_stream(StreamId /*id*/) const override { return is_removed ? nullptr : &stream; }
+  const StreamHistory* find_stream(StreamId /*id*/) const override {
+    ++read_count;
+    return is_removed ? nullptr : &stream;
+  }
   void set_pinned(StreamId /*id*/, bool /*is_pinned*/) override {}
   void mark_released(StreamId /*id*/, const TimeRange& /*range*/) override {}
+  std::vector<ChangedRange> take_changed_ranges() override { return std::exchange(changed_ranges, {}); }
   const std::string* find_remote_owner(const IpAddress& /*address*/, Timestamp /*time*/) const override {
     return nullptr;
   }
 
   StreamHistory stream{.id = {0, 1}, .ranges = {{.state = StreamRange::State::kFinal}}, .last_time = kSecond};
   bool is_removed = false;
+  std::vector<ChangedRange> changed_ranges;
+  mutable size_t read_count = 0;
 };
 
 TEST(Conservation, DetectsPacketsWhoseStreamWasRemovedEarly) {
@@ -70,6 +76,39 @@ TEST(Conservation, AlternatingOwnersWithOneLegIdGetOneTrackEach) {
   ASSERT_EQ(output.fragments.size(), 1);
   const auto& counts = output.fragments[0].record.fragment().track_packet_counts();
   EXPECT_EQ(std::vector<int>(counts.begin(), counts.end()), (std::vector{2, 1}));
+}
+
+TEST(DeferredTracksTest, StoredTrackIsReadOnlyWhenItsVerdictChanges) {
+  const LegId leg = {1, 1};
+  SingleStream owners;
+  StreamRange& range = owners.stream.ranges.front();
+  range.state = StreamRange::State::kProvisional;
+  range.verdict = {Verdict::Kind::kAmbiguous, {leg}};
+  BufferPool pool;
+  LogEncoder log(pool);
+  log.append_verbatim(log.add_track({}, {}, owners.stream.id), 10, Bytes(60));
+  PacketLedger ledger;
+  SliceCutter cutter({.interfaces = {{"eth0"}}}, owners, ledger, pool);
+  cutter.add_slice(log.finish_slice(0));
+  Timestamp now = kSliceDuration;
+  const auto run_until = [&](Timestamp end) {
+    for (; now < end; now += kSecond) cutter.cut_due_slices(now, 1 << 30);
+    return cutter.take_output();
+  };
+  ASSERT_EQ(run_until(kMinute).fragments.size(), 1);
+
+  owners.read_count = 0;
+  run_until(4 * kMinute);
+  EXPECT_EQ(owners.read_count, 0);
+
+  const Decision decision = decide_owner(
+      {.source = SourceKind::kSamePackets, .candidates = {{.facts = {Lineage::kOwner}, .call = {leg, leg}}}});
+  range.verdict = {decision.owner.value(), Evidence::kForwardedCopy};
+  range.state = StreamRange::State::kFinal;
+  owners.changed_ranges = {{owners.stream.id, {0, kSecond}}};
+  EXPECT_TRUE(std::ranges::any_of(run_until(now + kSecond).records,
+                                  [](const pb::Record& record) { return record.gap().claims_withheld(); }));
+  EXPECT_EQ(cutter.get_deferred_byte_count(), 0);
 }
 
 // Expected to fail: a known issue.
