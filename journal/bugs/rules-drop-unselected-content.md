@@ -14,6 +14,6 @@
 
 **Fix.** Digits are masked by packet. A further leg inherits the start of an unconfirmed call. Commands belong to the leg, and a new call with its identifiers ends a pause. `ReducedFragments` limits a doubt or a withheld block to its own fragment, and a rule or an expiry to its own call.
 
-**Tests.** `PauseTest.InfoDigitsBesideThePauseStay`, `PauseEndsWithItsCallIfTheNextHasTheSameLegId`, `RecordingRuleTest.FurtherLegOfACallThatPrecedesTheFirstRuleKeepsThePayloads`, `MediaExpiryTest.DoubtOfOneNodeLeavesThePayloadsOfTheOthers` and `RuleOfARelatedCallLeavesThePayloads`.
+**Tests.** `PauseTest.InfoDigitsBesideThePauseStay`, `PauseEndsWithItsCallIfTheNextHasTheSameLegId`, `RecordingRuleTest.FurtherLegOfACallThatPrecedesTheFirstRuleKeepsThePayloads`, `StaleSenderRuleTest`, `MediaExpiryTest.DoubtOfOneNodeLeavesThePayloadsOfTheOthers` and `RuleOfARelatedCallLeavesThePayloads`.
 
-**Cost.** None. The stale packets themselves still lose their payloads on a node that never had their call.
+**Cost.** A node that gets packets of a call that it never had asks their sender whether a rule applies, and stores them twice. If one does, it keeps only their headers.

@@ -335,12 +335,12 @@ void EngineCore::update_recording_evidence() {
   digits_.set_enabled(filter.has_commands());
   if (const TimeRange loss = digits_.assign_digits(*tracker_); !loss.is_empty())
     members_.get_local_coverage().media_losses.add_range(loss);
-  drain_tracker();
   if (filter.has_exclusions) members_.request_watermarks();
   // The copies yield to the packets that are not yet emitted.
   const size_t half_limit = state_.options.memory_limit / 2;
   waiting_fragments_.release_fragments(
       *tracker_, std::min(half_limit / 2, half_limit - std::min(half_limit, get_buffered_byte_count())));
+  drain_tracker();
 }
 
 void EngineCore::drain_tracker() {
@@ -365,6 +365,8 @@ void EngineCore::drain_tracker() {
     attributor_.add_binding(make_media_binding(std::move(binding)));
   });
   drain_items(output.media_datagrams, [&](const MediaDatagram& datagram) { add_datagram(datagram); });
+  drain_items(output.rule_queries,
+              [&](RuleQuery& query) { waiting_fragments_.add_rule_query(std::move(query), *tracker_); });
   drain_items(output.peer_items, [&](PeerItem& item) {
     if (item.is_binding) watermarks_.add_destination(item.destination);
     state_.peer_updates[item.destination].add_signaling(std::move(item.item));

@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "base/range_set.h"
 #include "correlate/engine_state.h"
 #include "correlate/member_coverage.h"
 #include "signaling/tracker.h"
@@ -19,8 +20,9 @@ class WaitingFragments {
   // Sets FragmentOrigin::recording.
   void add_fragment(EmittedFragment& fragment, Tracker& tracker);
   // Emits the copies that are complete or have timed out, and the oldest ones beyond `byte_limit`.
-  void release_fragments(const Tracker& tracker, size_t byte_limit);
-  bool has_leg(const LegId& leg) const { return leg_counts_.contains(leg); }
+  void release_fragments(Tracker& tracker, size_t byte_limit);
+  void add_rule_query(RuleQuery query, Tracker& tracker);
+  bool has_leg(const LegId& leg) const { return legs_.contains(leg); }
 
  private:
   struct Entry {
@@ -28,13 +30,20 @@ class WaitingFragments {
     EmittedFragment fragment;
   };
 
-  std::shared_ptr<RecordingEvidence> find_evidence(EmittedFragment& fragment, const Tracker& tracker);
+  struct WaitingLeg {
+    size_t entry_count = 0;
+    RangeSet unselected_times;  // According to the replies of other nodes.
+  };
+
+  std::shared_ptr<RecordingEvidence> find_evidence(const LegId& leg, const TimeRange& range,
+                                                   const Tracker& tracker);
+  void send_rule_queries(const Entry& entry, Tracker& tracker) const;
   void emit_fragment(EmittedFragment fragment, std::shared_ptr<RecordingEvidence> evidence);
 
   EngineState& state_;
   MemberCoverage& coverage_;
   std::list<Entry> entries_;  // The oldest first.
-  std::map<LegId, size_t> leg_counts_;
+  std::map<LegId, WaitingLeg> legs_;
   size_t byte_count_ = 0;
 };
 

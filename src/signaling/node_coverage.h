@@ -20,7 +20,8 @@ struct NodeCoverage {
   Timestamp digits_decoded_since = 0;  // In RTP. It is known only for this node.
 
   void serialize(auto& archive) {
-    archive(watermark, lost_updates, signaling_losses, media_losses, decryption_losses, hep_coverage, digits_decoded_since);
+    archive(watermark, lost_updates, signaling_losses, media_losses, decryption_losses, hep_coverage,
+            digits_decoded_since);
   }
 };
 

@@ -160,7 +160,8 @@ std::shared_ptr<RecordingEvidence> make_recording_evidence(const TrackerState& s
   if (is_pausable) {
     builder.wait_for_commands(evidence.rtp_commands, find_uncertain_command(selection.selectors, range));
     // The call can be older than the node's filter, or than its upgrade from a release that saved no pause.
-    const TimeRange undecoded_times = {leg->call_start, find_coverage(state.options.node).digits_decoded_since};
+    const TimeRange undecoded_times = {leg->call_start,
+                                       find_coverage(state.options.node).digits_decoded_since};
     if (!undecoded_times.is_empty()) evidence.rtp_commands.losses.push_back(undecoded_times);
   }
   if (is_pausable && std::ranges::all_of(selection.members, &CallMember::is_media)) {

@@ -77,6 +77,12 @@ class Tracker::Implementation : public SignalingSink {
       return state_.unreadable.add_hep_copy(state_.get_node_id(sender), state_.now,
                                             item.is_invite_of_receiver());
     if (!item.member_legs().empty()) return apply_member_item(state_, item);
+    if (item.has_rule_query()) {
+      const pb::SignalingItem::RuleQuery& query = item.rule_query();
+      return state_.output.rule_queries.push_back(
+          {sender, from_proto(query.leg()), intersect_ranges(from_proto(query.range()), {0, kMaxTimestamp}),
+           query.is_reply()});
+    }
     if (item.has_copied_leg()) return remote_invites_.add_peer_item(item);
     if (!item.channel_keys().empty()) return channels_.add_remote_channels(state_.get_node_id(sender), item);
     if (!item.relayed_addresses().empty()) return turn_.add_peer_item(state_.get_node_id(sender), item);
@@ -497,6 +503,16 @@ void Tracker::add_rtp_digit(const LegId& leg, const RtpDigit& digit) {
   if (!entry) return;
   select_by_digit(state, *entry, digit);
   state.legs.update_size(*entry);
+}
+
+void Tracker::send_rule_query(const RuleQuery& query) {
+  pb::SignalingItem item;
+  *item.mutable_rule_query()->mutable_leg() = to_proto(query.leg);
+  *item.mutable_rule_query()->mutable_range() = to_proto(query.range);
+  item.mutable_rule_query()->set_is_reply(query.is_reply);
+  item.set_is_media_running(true);  // As in broadcast_peer_item.
+  TrackerState& state = implementation_->get_state();
+  send_peer_item(state, state.get_node_id(query.node), item);
 }
 
 void Tracker::retain_leg(const LegId& leg, Timestamp time) {

@@ -134,6 +134,7 @@ class Tracker {
   // Returns null if no recording rule can apply to the packets of `leg` in `range`.
   std::shared_ptr<RecordingEvidence> get_recording_evidence(const LegId& leg, const TimeRange& range,
                                                             CoverageFinder find_coverage) const;
+  void send_rule_query(const RuleQuery& query);
   // Keeps `leg` until `time` while the table has room, so that it can still get selectors.
   void retain_leg(const LegId& leg, Timestamp time);
   // See Engine::report_isolation.

@@ -95,6 +95,14 @@ struct PeerItem {
   bool is_binding = false;  // The destination needs this node's watermarks.
 };
 
+// A pb::SignalingItem::RuleQuery from or to `node`.
+struct RuleQuery {
+  std::string node;
+  LegId leg;
+  TimeRange range;
+  bool is_reply = false;
+};
+
 struct TrackerOutput {
   // Reassembly delays a packet by up to kReassemblyTimeout. Only a TCP segment that waits for a
   // retransmission takes longer.
@@ -110,6 +118,7 @@ struct TrackerOutput {
   std::vector<pb::Loss> losses;  // Signaling of unknown calls that exceeded a limit.
   // The nodes whose watermarks the recording rules will need. It can have repetitions.
   std::vector<std::string> member_nodes;
+  std::vector<RuleQuery> rule_queries;  // From other nodes.
 };
 
 }  // namespace callcap

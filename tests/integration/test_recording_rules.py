@@ -48,7 +48,7 @@ def send_info(call, time, headers="", digit=None):
     call.callee.send_sip(time + 0.005, "SIP/2.0 200 OK", f"{number} INFO")
 
 
-def send_audio_with_digits(party, digits):
+def send_audio_with_digits(party, digits, padding=b""):
     """`digits` has the digit for each start time."""
     start = 0
     for event_time, digit in sorted(digits.items()):
@@ -57,9 +57,8 @@ def send_audio_with_digits(party, digits):
             party.sequence_number += 1
             timestamp = party.timestamp_offset + round(event_time * 8000)
             header = struct.pack("!BBHII", 0x80, 101, party.sequence_number, timestamp, party.ssrc)
-            party.send_datagram(
-                event_time + index * 0.02, header + bytes(["0123456789*#".index(digit), flags, 0, 160])
-            )
+            event = bytes(["0123456789*#".index(digit), flags, 0, 160])
+            party.send_datagram(event_time + index * 0.02, header + event + padding)
         start = event_time + 0.06
     party.send_rtp(start, DURATION)
 
@@ -74,6 +73,7 @@ def make_calls():
         "header": {"invite_headers": "X-Customer: other, acme;branch=2\r\n"},
         "pause_header": payment,
         "pause_rtp": payment,
+        "pause_padded_rtp": payment,
         "pause_info": payment,
         "never_paused": payment,
         "not_pausable": {},
@@ -95,8 +95,8 @@ def make_calls():
         )
         call.caller.ssrc += 2 * index
         call.callee.ssrc += 2 * index
-        digits = {"pause_rtp": commands, "not_pausable": commands}.get(call_id, {5: "4"})
-        send_audio_with_digits(call.caller, digits)
+        digits = commands if call_id in ("pause_rtp", "pause_padded_rtp", "not_pausable") else {5: "4"}
+        send_audio_with_digits(call.caller, digits, padding=bytes(4 * (call_id == "pause_padded_rtp")))
         call.callee.send_rtp(-0.1, DURATION, is_lost=lambda packet_index: packet_index % 5 == 1)
         send_info(call, 7, digit="1")
     for call_id in "pause_header", "not_pausable":
@@ -237,7 +237,7 @@ def test_only_signaling_remains_also_after_keep(cluster, browser):
     browser.wait_for_element("td", cluster.rule_ids["peer"])
 
 
-@pytest.mark.parametrize("call_id", ["pause_header", "pause_rtp", "pause_info"])
+@pytest.mark.parametrize("call_id", ["pause_header", "pause_rtp", "pause_padded_rtp", "pause_info"])
 def test_pause_leaves_out_only_its_own_time(cluster, call_id):
     frames, manifest = fetch_call(cluster, call_id)
     assert_only_gaps_of_rule(cluster, manifest, "pause")

@@ -190,6 +190,29 @@ TEST_F(RecordingRuleTest, InviteFromAnUnreadTlsHopLeavesNoPayload) {
   EXPECT_THAT(times.erased, Not(IsEmpty()));
 }
 
+// The relay forwards the packets that the first caller sends after its BYE to the next call's gateway.
+class StaleSenderRuleTest : public RecordingRuleTest, public ::testing::WithParamInterface<bool> {};
+
+TEST_P(StaleSenderRuleTest, NodeThatNeverHadTheCallFollowsItsRule) {
+  const bool is_selected = GetParam();
+  call.b2bua_suffix.clear();
+  call.callee.address = *parse_ip_address(is_selected ? kExcludedPeer : kCarrier);
+  Call next = make_call(2);
+  next.access = call.access;
+  next.core = call.core;
+  fabric.send_call(10, 20, call, 10);
+  fabric.start_call(20.5, next);
+  fabric.send_rtp(20, 21, {get_caller_route(call)[0]}, 10, call.id, 10.32);
+  fabric.send_rtp(21, 23, {get_caller_route(call)[0], get_caller_route(next)[1]}, 10, call.id, 10.32);
+  fabric.send_rtp(24, 30, get_caller_route(next), 20, next.id);
+  fabric.end_call(30, next);
+  const PayloadTimes times = list_times(kGateway);
+  EXPECT_THAT(is_selected ? times.erased : times.stored, Contains(Lt(23)));
+  EXPECT_THAT(is_selected ? times.stored : times.erased, Each(Gt(23)));
+}
+
+INSTANTIATE_TEST_SUITE_P(IsSelected, StaleSenderRuleTest, ::testing::Bool());
+
 // The gateway is a B2BUA whose legs have no common identifier, and the callee sends nothing.
 class UnlinkedLegTest : public RecordingRuleTest {
  protected:
