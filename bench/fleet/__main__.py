@@ -44,6 +44,7 @@ def play_share(arguments: argparse.Namespace) -> None:
         "play",
         scenario_file,
         f"--cluster={arguments.directory}/cluster.json",
+        f"--send-log={arguments.directory}/send-log.txt",
         f"--threads={max(1, CORE_COUNT * 3 // 4)}",
         f"--clock-correction-ms={measure_clock_offset_ms(arguments.first_host)}",
     )

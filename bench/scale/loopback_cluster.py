@@ -10,6 +10,7 @@ from pathlib import Path
 from subprocess import Popen
 
 from tools.harness.cluster import JsonObject
+from tools.harness.evidence import create_evidence_directory
 from tools.harness.processes import (
     BUILD_DIRECTORY,
     CALLCAP,
@@ -140,7 +141,7 @@ def copy_speech_sample(directory: Path) -> str:
 @contextlib.contextmanager
 def start_loopback_cluster(
     directory: Path,
-    log_directory: Path,
+    log_directory: Path | None,
     scenario: JsonObject,
     index_count: int,
     store_count: int,
@@ -150,6 +151,7 @@ def start_loopback_cluster(
     if not SCALE_NODE.exists():
         raise HarnessError(f"{SCALE_NODE} does not exist: run `ninja -C build scale_node`")
     with contextlib.ExitStack() as stack:
+        log_directory = log_directory or create_evidence_directory("cluster") or directory
         cluster = LoopbackCluster(directory, log_directory, stack)
         try:
             cluster.start_etcd()

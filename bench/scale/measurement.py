@@ -117,7 +117,7 @@ def measure_cluster(node_count: int, workload: Workload, log_directory: Path | N
     sniffers = [node["name"] for node in get_topology(scenario)["nodes"]]
     with tempfile.TemporaryDirectory(prefix="callcap-") as name, start_loopback_cluster(
         Path(name),
-        log_directory or Path(name),
+        log_directory,
         {**scenario, "speech_directory": copy_speech_sample(Path(name) / "speech")},
         *service_counts,
         {name: (roles, f"--scenario-nodes={name}") for name in sniffers},

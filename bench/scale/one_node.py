@@ -131,7 +131,7 @@ def main() -> None:
     service_counts = INDEX_NODE_COUNT, arguments.store_nodes
     report_progress(f"Starting a cluster for {json.dumps(scenario)}")
     with tempfile.TemporaryDirectory(prefix="callcap-") as name, start_loopback_cluster(
-        Path(name), arguments.log_directory or Path(name), scenario, *service_counts, sniffers
+        Path(name), arguments.log_directory, scenario, *service_counts, sniffers
     ) as cluster:
         start_seconds = cluster.start_traffic()
         scenario["start_unix_seconds"] = time.time() - time.monotonic() + start_seconds

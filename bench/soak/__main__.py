@@ -9,15 +9,15 @@ from bench.system.measurement import measure_disk_bytes
 from tools.harness.cluster import Cluster, Response, add_dedicated_nodes, get_call_path, start_cluster
 from tools.harness.processes import HarnessError
 from tools.harness.program import report_progress, run_program
-from tools.harness.traffic import Playback, get_topology, list_calls, play_traffic, run_traffic_command
+from tools.harness.traffic import Playback, get_topology, list_calls, play_traffic
 
 RETENTION_SECONDS = 300
 MAX_TALK_SECONDS = 90
 SAMPLE_INTERVAL_SECONDS = 20
 CHECK_INTERVAL_SECONDS = 120
 SEAL_TIMEOUT_SECONDS = 65
-# The generator reports its real lateness only when it exits.
-MAX_LATENESS_MS = 5000
+# A call must be gone this long after its planned expiry, which allows for a late generator.
+EXPIRY_MARGIN_SECONDS = 5
 # Of a resource's mean in the last third of the run over its mean in the middle third.
 MAX_GROWTH_RATIO = 1.15
 
@@ -60,7 +60,7 @@ class RetentionChecker:
         for call_id, dump in self._kept_dumps.items():
             if self._fetch_dump(call_id).body != dump:
                 self.violations.append(f"at {seconds} s, the dump of the kept call {call_id} has changed")
-        horizon = seconds - RETENTION_SECONDS - MAX_LATENESS_MS / 1000
+        horizon = seconds - RETENTION_SECONDS - EXPIRY_MARGIN_SECONDS
         expired = [call["call_ids"][0] for call in self._calls if call["start_seconds"] < horizon]
         for call_id in self._deleted_call_ids + expired[-20:]:
             if call_id not in self._kept_dumps and (status := self._fetch_dump(call_id).status) != 404:
@@ -71,10 +71,7 @@ class RetentionChecker:
 
     def _check_recent_calls(self, sealed_until: float) -> None:
         selection = ("--ended-after-seconds", sealed_until - 60, "--ended-before-seconds", sealed_until)
-        options = (*selection, "--max-lateness-ms", MAX_LATENESS_MS)
-        report = run_traffic_command(
-            "check", self._playback.scenario, *options, environment=self._cluster.client_environment
-        )
+        report = self._playback.run_checker(*selection)
         report_progress(f"{report['exact_call_count']} of {report['call_count']} recent calls are exact")
         if not report["passed"]:
             self.violations.append(json.dumps(report))

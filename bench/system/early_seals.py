@@ -10,7 +10,7 @@ from pathlib import Path
 
 from tools.harness.cluster import JsonObject, get_call_path
 from tools.harness.processes import CALLCAP, run_command
-from tools.harness.traffic import Playback, list_calls, run_traffic_command
+from tools.harness.traffic import Playback, list_calls
 
 POLL_INTERVAL_SECONDS = 0.25
 # A client starts this long before the hang-up, at a random phase of its polling interval.
@@ -47,16 +47,13 @@ class EarlySealProbe:
         fetches, lookups = ([task.result() for task in tasks] for tasks in (self._fetches, self._lookups))
         clean = [sample for sample in fetches + lookups if is_early(sample)]
         revised = [sample for sample in clean if self._is_revised(sample)]
-        options = ("--max-lateness-ms", self._playback.wait_for_end()["max_lateness_ms"])
         return {
             "call_count": len(fetches + lookups),
             "clean_share": len(clean) / len(fetches + lookups),
             "revised_share": len(revised) / max(1, len(clean)),
             "seal_seconds": summarize_delays(lookups),
             "fetch_wait_seconds": summarize_delays(fetches),
-            "check": run_traffic_command(
-                "check", self._playback.scenario, "--history-directory", self._directory, *options
-            ),
+            "check": self._playback.check_calls("--history-directory", self._directory),
         }
 
     def _get_manifest(self, call: JsonObject, preference: str = "") -> JsonObject:

@@ -15,7 +15,6 @@ from tools.harness.processes import HarnessError, start_command
 from tools.harness.program import run_program
 
 MIXES = ("first", "carrier", "dialer")
-LOG_TAIL_LENGTH = 500
 
 
 def format_summary(report: JsonObject) -> str:
@@ -25,7 +24,7 @@ def format_summary(report: JsonObject) -> str:
     disk_ratio = result["disk_bytes_per_wire_byte"]
     journal_ratio = result["index_journal_bytes"] / generator["wire_bytes"]
     lines = (
-        f"{scenario['base_mix']} mix, seed {scenario['seed']}: {'passed' if check['passed'] else 'FAILED'}",
+        f"{scenario['base_mix']} mix, seed {scenario['seed']}: {check['verdict']}",
         f"{', '.join(counts)}, {check['gap_share']:.4%} in gaps",
         f"{generator['observation_count']:,} observations, up to {generator['max_lateness_ms']:.0f} ms late",
         f"Per wire byte: disk {disk_ratio:.4f}, without the index journal {disk_ratio - journal_ratio:.4f}, "
@@ -60,8 +59,8 @@ def main() -> None:
             process.wait()
             if (report_file := log_file.with_suffix(".json")).exists():
                 print(format_summary(json.loads(report_file.read_text())), flush=True)
-            else:
-                print(f"{log_file.stem} mix: FAILED\n{log_file.read_text()[-LOG_TAIL_LENGTH:]}", flush=True)
+            if process.returncode:
+                print(f"{log_file.stem} mix: FAILED\n{log_file.read_text()}", flush=True)
     if any(process.returncode for process in processes.values()):
         raise HarnessError("a run that is marked FAILED does not count")
 

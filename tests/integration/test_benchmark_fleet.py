@@ -64,8 +64,8 @@ def test_fleet_benchmark_stores_and_fetches_every_call(tmp_path):
         scenario_file = hosts[0].directory / "scenario.json"
         fetches = read_json(*FLEET_COMMAND, "fetch", "--scenario", scenario_file, "--clients", 1,
                             "--end-seconds", FETCH_END_SECONDS)
-        lateness_ms = max(generator["max_lateness_ms"] for generator in generators)
-        check = read_json(CALLCAP_TRAFFIC, "check", scenario_file, "--max-lateness-ms", lateness_ms)
+        send_logs = [path.with_name("send-log.txt") for path in reports]
+        check = read_json(CALLCAP_TRAFFIC, "check", scenario_file, "--send-log", *send_logs)
         report = read_json(*FLEET_COMMAND, "report", "--seconds", 1)
 
     assert list(fetches["by_status"]) == ["200"]

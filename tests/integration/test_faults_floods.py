@@ -27,7 +27,6 @@ from tools.harness.cluster import get_call_path, start_cluster
 from tools.harness.faults.network import connect_hosts, get_peer_name, open_udp_socket
 from tools.harness.faults.run import BASE_SCENARIO, IS_FULL_SIZE, RELAY_CALL_COUNT, start_fault_run
 from tools.harness.processes import CALLCAP, has_exited, run_command, wait_until
-from tools.harness.traffic import run_traffic_command
 
 pytestmark = pytest.mark.live
 
@@ -87,13 +86,11 @@ def pause_index_node(run):
 def send_fetch_flood(run):
     """Fetches sealed calls in a loop, and returns the checker's reports."""
     run.playback.sleep_until(85)
-    # The generator reports its lateness only when it exits. The final check verifies the times.
-    options = ("--ended-before-seconds", 25, "--zipf-exponent", 1, "--max-lateness-ms", 100_000)
+    options = ("--ended-before-seconds", 25, "--zipf-exponent", 1, "--url", run.cluster.nodes["index2"].url)
     options += ("--threads", FLOOD_CLIENT_COUNT, "--sample", 100 * FLOOD_CLIENT_COUNT)
-    environment = run.cluster.client_environment | {"CALLCAP_URL": run.cluster.nodes["index2"].url}
     reports = []
     while run.playback.get_elapsed_seconds() < 105:
-        reports.append(run_traffic_command("check", run.playback.scenario, *options, environment=environment))
+        reports.append(run.playback.run_checker(*options))
     return reports
 
 

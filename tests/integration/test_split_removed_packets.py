@@ -15,16 +15,20 @@ from lossy_calls import (
     is_rtp,
     make_lossy_capture,
 )
-from test_split_cases import EXPECTED_FAILURE, LabelledInput, parse_frame_ranges, split_manifests
+from test_split_cases import LabelledInput, parse_frame_ranges, split_manifests
+
+from tests.known_issues import KNOWN_ISSUE, check_violations
 
 SEED_COUNT = int(os.environ.get("CALLCAP_SEED_COUNT", 10))
 ETHERNET_HEADER_SIZE = 14
 FILTERS = {"messages": draw_message_filter, "packets": draw_packet_filter,
            "directions": draw_direction_filter, "intervals": draw_interval_filter}
-# One of each kind. See journal/unreported-losses.md.
-OPEN_FAILURES = {("server", "reused", "intervals", 28), ("server", "unique", "packets", 60),
-                 ("relay", "unique", "packets", 368), ("server", "reused", "messages", 492),
-                 ("relay", "reused", "messages", 493)}
+# One of each kind, with the pattern of its violations. See journal/unreported-losses.md.
+OPEN_FAILURES = {("server", "reused", "intervals", 28): "call2 has 166 packets of call3",
+                 ("server", "unique", "packets", 60): "call2 lacks 76 packets",
+                 ("relay", "unique", "packets", 368): "call2 lacks 754 packets|call3 lacks 3 packets",
+                 ("server", "reused", "messages", 492): "call0 lacks 96 packets",
+                 ("relay", "reused", "messages", 493): "call2 has 214 packets of call3"}
 
 
 def is_undecidable(manifest, has_own_flow):
@@ -51,8 +55,9 @@ def find_violations(directory, flows=()):
                    and not is_undecidable(manifest, is_rtp(packet) and (name, get_flow(packet)) in flows)]
         lost = [frame_id for frame_id, owner in owners.items() if owner == name and frame_id not in packets
                 and not labelled_input.is_inside_gap(frame_id, manifest["gaps"])]
-        if foreign:
-            yield f"{name} has {len(foreign)} packets of {owners[foreign[0]]}, such as {foreign[0]}"
+        for owner in sorted({owners[frame_id] for frame_id in foreign}):
+            frame_ids = [frame_id for frame_id in foreign if owners[frame_id] == owner]
+            yield f"{name} has {len(frame_ids)} packets of {owner}, such as {frame_ids[0]}"
         if lost:
             yield f"{name} lacks {len(lost)} packets outside its gaps, such as {lost[0]}"
 
@@ -76,7 +81,7 @@ REGRESSIONS |= {("relay", identifiers, removal, seed) for identifiers, removal, 
 def list_cases():
     cases = {(layout, identifiers, removal, seed) for layout in ("server", "relay")
              for identifiers in ("unique", "reused") for removal in FILTERS for seed in range(SEED_COUNT)}
-    return [pytest.param(*case, marks=[EXPECTED_FAILURE] * (case in OPEN_FAILURES))
+    return [pytest.param(*case, marks=[KNOWN_ISSUE] * (case in OPEN_FAILURES))
             for case in sorted(cases.union(OPEN_FAILURES, REGRESSIONS))]
 
 
@@ -84,7 +89,10 @@ def list_cases():
 def test_removal_gives_no_foreign_packet_or_silent_loss(tmp_path, layout, identifiers, removal, seed):
     capture, flows = make_lossy_capture(seed, layout == "relay", identifiers == "reused", FILTERS[removal])
     capture.write_case(tmp_path, allow_gaps=True)
-    assert list(find_violations(tmp_path, flows)) == []
+    violations = list(find_violations(tmp_path, flows))
+    if known_pattern := OPEN_FAILURES.get((layout, identifiers, removal, seed)):
+        check_violations(violations, known_pattern)
+    assert violations == []
 
 
 @pytest.mark.parametrize("has_relay", [False, True])

@@ -11,7 +11,7 @@ from releases import PREVIOUS_RELEASE, find_binary
 
 from tools.harness.cluster import add_service_nodes, start_cluster
 from tools.harness.processes import CALLCAP, wait_until
-from tools.harness.traffic import get_topology, play_traffic, run_traffic_command
+from tools.harness.traffic import get_topology, play_traffic
 
 pytestmark = pytest.mark.live
 SCENARIO = {"seed": 61, "concurrent_calls": 200, "duration_seconds": 125, "mean_talk_seconds": 15}
@@ -21,9 +21,7 @@ MAX_PUBLICATION_LAG_SECONDS = 10
 
 
 def check_calls_before(playback, scenario_seconds, *options):
-    options = ("--ended-before-seconds", scenario_seconds, "--max-lateness-ms", 1000, *options)
-    environment = playback.cluster.client_environment
-    return run_traffic_command("check", playback.scenario, *options, environment=environment)
+    return playback.run_checker("--ended-before-seconds", scenario_seconds, *options)
 
 
 def hash_early_dumps(playback, outages=()):

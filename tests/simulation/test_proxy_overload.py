@@ -1,9 +1,11 @@
 """A proxy gets 2 and 10 times the calls that it can capture without shedding any."""
 
 import json
+import re
 
 import pytest
 
+from tests.known_issues import KNOWN_ISSUE, check_violations
 from tests.simulation.sweep import list_failures, run_seed
 
 CALL_RATE = 60
@@ -16,6 +18,8 @@ SCENARIO = {
     "duration_seconds": 40, "mean_talk_seconds": 5, "max_talk_seconds": 30, "packet_rate_divisor": 10,
     "zipf_exponent": 0,
 }
+# Cluster time follows the index nodes, whose simulated clocks are up to 30 ms off. The checker allows 10 ms.
+MAX_TIMESTAMP_ERROR_MICROSECONDS = 40_000
 VARIANTS = {"one_proxy": {}, "two_proxies": {"proxies": 2}}
 
 
@@ -46,14 +50,26 @@ def test_restarted_proxy_remembers_the_calls_that_it_refused(tmp_path):
     assert result["exact_call_count"] == result["call_count"] > 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in docs/known-issues.md")
+def is_server_clock_error(violation):
+    error = re.match(r"wrong_timestamp: .* is off by (-?\d+) us", violation)
+    return error and abs(int(error[1])) <= MAX_TIMESTAMP_ERROR_MICROSECONDS
+
+
+@KNOWN_ISSUE
 def test_media_of_a_refused_call_gives_no_other_call_a_gap(tmp_path):
     scenario = SCENARIO | {"capture_gateways": False, "duration_seconds": 10}
-    effects = run_plan(scenario, 4, tmp_path)["effects_on_untouched_calls"]
-    assert not [effect for effect in effects if "ambiguous gap" in effect]
+    result = run_plan(scenario, 4, tmp_path)
+    violations = [violation for violation in result["violations"] if not is_server_clock_error(violation)]
+    assert not list_failures([result | {"violations": violations}])
+    assert result["exact_call_count"] == result["call_count"] > 0
+    effects = [text for text in result["effects_on_untouched_calls"] if not text.endswith("not captured")]
+    check_violations(effects, r"call .*: ambiguous gap on relay")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in docs/known-issues.md")
+@KNOWN_ISSUE
 def test_admitted_calls_are_exact_at_25_times_the_capacity(tmp_path):
     result = run_plan(SCENARIO | {"duration_seconds": 20}, 25, tmp_path)
-    assert not [violation for violation in result["violations"] if violation.startswith("needless_gap")]
+    assert not list_failures([result | {"violations": []}])
+    assert result["exact_call_count"] == result["call_count"] > 0
+    known_pattern = r"late_indexing: |needless_gap: \d+ x (possible )?node_down gap on proxy1"
+    check_violations(result["violations"], known_pattern)

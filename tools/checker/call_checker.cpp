@@ -26,6 +26,8 @@ constexpr Microseconds kMaxUnnoticedMove = 2 * kSecond;
 // Possible gaps are within these times before the start and after the end of their call.
 constexpr Microseconds kPossibleGapLookback = 300 * kSecond;
 constexpr Microseconds kPossibleGapTail = 40 * kSecond;
+// A kernel that delays the generator can also defer the capture hook until after the send has returned.
+constexpr Microseconds kMaxHookDelay = 100 * kMillisecond;
 
 // True if `gap` states that its own node did not capture.
 bool is_capture_loss(const ReportedGap& gap) {
@@ -61,6 +63,7 @@ class CallChecker {
   }
 
   void check_answer(const ReportedCall& answer, std::string_view pcapng) {
+    check_send_log(plan_.end);
     if (answer.state != "sealed") return check_state(answer);
     report_.dump_digest = std::hash<std::string_view>()(pcapng);
     const std::vector<DumpedPacket> packets = parse_pcapng(pcapng);
@@ -70,6 +73,8 @@ class CallChecker {
     }
     expected_ = list_expected_observations(model_, plan_, options_.is_single_file);
     report_.observation_count = expected_.size();
+    if (!expected_.empty())
+      check_send_log(std::ranges::max_element(expected_, {}, &ExpectedObservation::time)->time);
     gaps_ = answer.gaps;
     match_packets(packets);
     check_order();
@@ -82,13 +87,13 @@ class CallChecker {
     if (!answer.is_end_confirmed && has_bye() && !has_call_outage())
       add_violation(Violation::kInvalidAnswer,
                     "is_end_confirmed is false for a call with a BYE and no outage");
-    check_seal_delay(answer.sealed_at - start_time_ - plan_.end);
+    check_seal_delay(answer.sealed_at);
     for (std::string_view kind : kLabelledFindingKinds) score_findings(kind, answer);
     report_.exact_call_count = report_.violations.empty() && report_.missing_observation_count == 0;
   }
 
   bool is_excused_early_seal(const ReportedCall& answer) const {
-    return answer.sealed_at < start_time_ + plan_.end && answer.end_reason == "capture_lost" &&
+    return answer.sealed_at < get_earliest_time(plan_.end) && answer.end_reason == "capture_lost" &&
            !answer.gaps.empty() && has_call_outage();
   }
 
@@ -110,6 +115,21 @@ class CallChecker {
   }
 
  private:
+  // These return the bounds of the Unix time at which the call's packet of `planned_time` was observed.
+  Microseconds get_earliest_time(Microseconds planned_time) const {
+    return start_time_ + planned_time + get_lateness(index_, planned_time, options_).min;
+  }
+  Microseconds get_latest_time(Microseconds planned_time) const {
+    return start_time_ + planned_time + get_lateness(index_, planned_time, options_).max;
+  }
+
+  void check_send_log(Microseconds planned_time) {
+    const auto contains_time = [&](const SendLog& log) { return log.contains_time(index_, planned_time); };
+    if (std::ranges::all_of(options_.send_logs, contains_time)) return;
+    report_.invalid_reason =
+        format_example(fmt::format("the send log ends before {:.6f} s", to_seconds(planned_time)));
+  }
+
   void add_occurrence(Occurrences& occurrences, uint64_t count, std::string_view detail) const {
     occurrences.count += count;
     if (std::exchange(occurrences.call_count, 1) == 1) return;
@@ -141,15 +161,14 @@ class CallChecker {
   }
 
   bool is_inside(const ExpectedObservation& observation, const NodeWindow& window) const {
-    const Microseconds time = start_time_ + observation.time;
+    const Microseconds time = get_earliest_time(observation.time);
     return time >= window.start && time <= window.end && is_on_node(observation, window);
   }
 
   // Like is_inside, but allows for clock error and the generator's lateness.
   bool may_be_inside(const ExpectedObservation& observation, const NodeWindow& window) const {
-    const Microseconds time = start_time_ + observation.time;
-    return time + tolerance_ + options_.max_lateness >= window.start && time - tolerance_ <= window.end &&
-           is_on_node(observation, window);
+    return get_latest_time(observation.time) + tolerance_ >= window.start &&
+           get_earliest_time(observation.time) - tolerance_ <= window.end && is_on_node(observation, window);
   }
 
   bool contains_window(const NodeWindow& outer, const NodeWindow& inner) const {
@@ -170,8 +189,8 @@ class CallChecker {
 
   bool has_call_outage() const {
     return std::ranges::any_of(options_.outages, [&](const NodeWindow& outage) {
-      return outage.start <= start_time_ + plan_.end + kMaxSealDelay &&
-             outage.end >= start_time_ + model_.get_calls()[index_].start &&
+      return outage.start <= get_earliest_time(plan_.end) + kMaxSealDelay &&
+             outage.end >= get_earliest_time(model_.get_calls()[index_].start) &&
              is_call_machine(model_, index_, outage.node);
     });
   }
@@ -245,7 +264,7 @@ class CallChecker {
     // These gaps outlast an outage during the call, because it took evidence or state.
     if (gap.reason == "signaling_outage" || gap.reason == "state_lost" ||
         (gap.reason == "end_missed" && lacks_bye()))
-      gap.window.start = std::min(gap.window.start, start_time_ + plan_.packets[0].time);
+      gap.window.start = std::min(gap.window.start, get_earliest_time(plan_.packets[0].time));
     return overlaps_outage(gap);
   }
 
@@ -316,9 +335,9 @@ class CallChecker {
     if (tolerance > kHalfRetransmissionInterval && next_equal[head] != kNoObservation) {
       int later_count = 0;
       for (int index = head; index != kNoObservation; index = next_equal[index]) {
-        later_count += is_missing(index) && start_time_ + expected_[index].time +
-                                                    kHalfRetransmissionInterval + options_.max_lateness >=
-                                                packet.unix_time;
+        later_count +=
+            is_missing(index) &&
+            get_latest_time(expected_[index].time) + kHalfRetransmissionInterval >= packet.unix_time;
       }
       const auto is_copy = [&](const DumpedPacket& other) {
         return other.frame == packet.frame && other.interface_name == packet.interface_name;
@@ -327,12 +346,12 @@ class CallChecker {
         tolerance = kHalfRetransmissionInterval;
     }
     const auto get_rank = [&](int index) {
-      const Microseconds time = start_time_ + expected_[index].time;
+      const Microseconds time = expected_[index].time;
       const auto previous = message_times.find(get_machine(expected_[index]));
       const bool is_out_of_order = !expected_[index].is_media && previous != message_times.end() &&
                                    expected_[index].time < previous->second;
-      const bool is_too_early = time + tolerance + options_.max_lateness < packet.unix_time;
-      const bool is_too_late = time - tolerance > packet.unix_time;
+      const bool is_too_early = get_latest_time(time) + tolerance < packet.unix_time;
+      const bool is_too_late = get_earliest_time(time) - tolerance > packet.unix_time;
       return std::tuple(is_too_early, is_too_late, is_out_of_order, time);
     };
     int best = kNoObservation;
@@ -346,8 +365,8 @@ class CallChecker {
     if (!options_.is_single_file && packet.direction != observation.tap.direction) {
       add_violation(Violation::kWrongDirection, describe_observation(observation));
     }
-    const Microseconds error = packet.unix_time - start_time_ - observation.time;
-    if (error < -tolerance_ || error > tolerance_ + options_.max_lateness) {
+    const Microseconds error = packet.unix_time - get_earliest_time(observation.time);
+    if (error < -tolerance_ || packet.unix_time > get_latest_time(observation.time) + tolerance_) {
       add_violation(Violation::kWrongTimestamp,
                     fmt::format("{} is off by {} us", describe_observation(observation), error));
     }
@@ -355,7 +374,7 @@ class CallChecker {
 
   // If the observations between two are missing, only their times can order them.
   bool can_clocks_order(const ExpectedObservation& earlier, const ExpectedObservation& later) const {
-    return later.time - earlier.time > options_.clock_tolerance + options_.max_lateness ||
+    return get_earliest_time(later.time) - get_latest_time(earlier.time) > options_.clock_tolerance ||
            get_machine(earlier) == get_machine(later);
   }
 
@@ -394,8 +413,8 @@ class CallChecker {
     const auto hides_evidence = [&](const NodeWindow& outage) {
       const auto has_outage = [&](int node, Microseconds start) {
         return outage.node.starts_with(topology_.get_nodes()[node].name) &&
-               outage.end >= start_time_ + start &&
-               outage.start <= start_time_ + observation.time + kMaxEvidenceDistance;
+               outage.end >= get_earliest_time(start) &&
+               outage.start <= get_earliest_time(observation.time) + kMaxEvidenceDistance;
       };
       return has_outage(receiver, observation.time - kMaxEvidenceDistance) ||
              has_outage(call.edge_proxy, call.start);
@@ -464,7 +483,7 @@ class CallChecker {
   // The fault can be that of another node, which delays the publication of the listed one.
   void check_possible_gaps(const ReportedCall& answer) {
     const Microseconds earliest_start =
-        std::min(answer.start, start_time_ + plan_.packets[0].time) - kPossibleGapLookback - tolerance_;
+        std::min(answer.start, get_earliest_time(plan_.packets[0].time)) - kPossibleGapLookback - tolerance_;
     for (const ReportedGap& gap : answer.possible_gaps) {
       const NodeWindow& window = gap.window;
       // The end of the list's time can leave only the loss window before an outage.
@@ -494,7 +513,7 @@ class CallChecker {
     if (!options_.accepts_early_seal)
       return add_violation(Violation::kInvalidAnswer, "final_sealed_at is null, expected the final seal");
     constexpr Microseconds kSilence = 2 * kSecond;
-    Microseconds last_time = start_time_ + plan_.end;
+    Microseconds last_time = get_earliest_time(plan_.end);
     for (const DumpedPacket& packet : packets) last_time = std::max(last_time, packet.unix_time);
     if (has_bye() && *answer.complete_until >= last_time + kSilence - tolerance_ &&
         *answer.complete_until <= answer.sealed_at + tolerance_)
@@ -515,7 +534,7 @@ class CallChecker {
       (is_caused_by_outage(gap) ? explained_gaps : unexplained_gaps).push_back(gap);
     for (size_t index = 0; index < expected_.size(); ++index) {
       const ExpectedObservation& observation = expected_[index];
-      if (start_time_ + observation.time + tolerance_ + options_.max_lateness >= complete_until) continue;
+      if (get_latest_time(observation.time) + tolerance_ >= complete_until) continue;
       const auto is_in_gap = [&](const ReportedGap& gap) {
         return is_missing(index) ? may_be_inside(observation, gap.window)
                                  : is_inside(observation, gap.window);
@@ -571,8 +590,8 @@ class CallChecker {
     const std::set<std::string> reported(call_ids.begin(), call_ids.end());
     const std::set<std::string> expected(plan_.call_ids.begin(), plan_.call_ids.end());
     // An outage during the setup or shortly before it can hide the INVITE of another possible parent.
-    const NodeWindow setup{.start = start_time_ + plan_.packets[0].time - kTransactionTimeout,
-                           .end = start_time_ + model_.get_calls()[index_].setup_end};
+    const NodeWindow setup{.start = get_earliest_time(plan_.packets[0].time) - kTransactionTimeout,
+                           .end = get_earliest_time(model_.get_calls()[index_].setup_end)};
     const bool may_lack_legs =
         has_signaling_outage_ || (has_explained_message_gap_ && overlaps_outage({setup}));
     if (may_lack_legs ? std::ranges::includes(expected, reported)
@@ -583,10 +602,11 @@ class CallChecker {
                               fmt::join(plan_.call_ids, ", ")));
   }
 
-  void check_seal_delay(Microseconds delay) {
+  void check_seal_delay(Microseconds sealed_at) {
     if (!options_.checks_seal_delay) return;
+    const Microseconds delay = sealed_at - get_earliest_time(plan_.end);
     report_.seal_delays.push_back(delay);
-    if (delay > kMaxSealDelay + tolerance_ + options_.max_lateness) {
+    if (sealed_at > get_latest_time(plan_.end) + kMaxSealDelay + tolerance_) {
       add_violation(Violation::kLateSeal, fmt::format("sealed {:.3f} s after its end", to_seconds(delay)));
     }
   }
@@ -635,6 +655,14 @@ class CallChecker {
 };
 
 }  // namespace
+
+Lateness get_lateness(CallIndex index, Microseconds planned_time, const CheckOptions& options) {
+  if (options.send_logs.empty()) return {0, options.max_lateness};
+  Lateness lateness{.min = kNever};
+  for (const SendLog& log : options.send_logs)
+    lateness = merge_bounds(lateness, log.get_lateness(index, planned_time));
+  return {lateness.min, std::min(lateness.max + kMaxHookDelay, options.max_lateness)};
+}
 
 std::string get_machine_name(const std::string& node, Microseconds unix_time,
                              const std::vector<NodeWindow>& standby_windows) {

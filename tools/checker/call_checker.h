@@ -4,6 +4,7 @@
 
 #include "checker/check_report.h"
 #include "checker/manifest_reader.h"
+#include "traffic/send_log.h"
 #include "traffic/traffic_model.h"
 
 namespace callcap::traffic {
@@ -18,8 +19,10 @@ struct CheckOptions {
   bool accepts_early_seal = false;  // Otherwise an early revision is an invalid answer.
   // An `ambiguous` gap must hide a packet of this call or of another. A node's delay can break that.
   bool checks_ambiguous_gaps = false;
-  // How much later than planned the generator may have sent a packet.
+  // How much later than planned the generator may have sent any packet.
   Microseconds max_lateness = 0;
+  // If not empty, one for each generator. They bound each packet's lateness, up to `max_lateness`.
+  std::vector<SendLog> send_logs;
   // The allowed error of a corrected timestamp, in addition to half the scenario's clock spread.
   Microseconds clock_tolerance = 10 * kMillisecond;
   // Injected outages. The gaps that they explain (docs/development/testing.md) are neither needless nor part
@@ -31,6 +34,8 @@ struct CheckOptions {
   std::function<void(CallIndex, std::string_view answer_json, std::string_view pcapng)> on_violation;
 };
 
+// Returns the bounds of the lateness with which a node observed the call's packet of `planned_time`.
+Lateness get_lateness(CallIndex index, Microseconds planned_time, const CheckOptions& options);
 // Returns the machine that has the addresses of the scenario's `node` at `unix_time`.
 std::string get_machine_name(const std::string& node, Microseconds unix_time,
                              const std::vector<NodeWindow>& standby_windows);

@@ -91,6 +91,7 @@ void CheckReport::merge_report(const CheckReport& other) {
   }
   seal_delays.insert(seal_delays.end(), other.seal_delays.begin(), other.seal_delays.end());
   fetch_times.insert(fetch_times.end(), other.fetch_times.begin(), other.fetch_times.end());
+  if (invalid_reason.empty()) invalid_reason = other.invalid_reason;
 }
 
 uint64_t CheckReport::get_violation_count(Violation violation) const {
@@ -102,11 +103,13 @@ double CheckReport::get_gap_share() const {
 }
 
 bool CheckReport::has_passed() const {
-  return call_count > 0 && violations.empty() && get_gap_share() <= kMaxGapShare;
+  return invalid_reason.empty() && call_count > 0 && violations.empty() && get_gap_share() <= kMaxGapShare;
 }
 
 std::string CheckReport::format_json() const {
+  const char* verdict = has_passed() ? "passed" : "failed";
   ordered_json report = {{"passed", has_passed()},
+                         {"verdict", invalid_reason.empty() ? verdict : "invalid"},
                          {"call_count", call_count},
                          {"exact_call_count", exact_call_count},
                          {"missed_in_outage_call_count", missed_in_outage_call_count},
@@ -119,6 +122,7 @@ std::string CheckReport::format_json() const {
                          {"violations", ordered_json::object()},
                          {"gaps", ordered_json::object()},
                          {"findings", ordered_json::object()}};
+  if (!invalid_reason.empty()) report["invalid_reason"] = invalid_reason;
   for (const auto& [violation, occurrences] : violations) {
     report["violations"][get_violation_name(violation)] = describe_occurrences(occurrences, "count");
   }

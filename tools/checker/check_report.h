@@ -59,11 +59,14 @@ struct CheckReport {
   std::map<std::string, FindingScore> findings;
   std::vector<Microseconds> seal_delays;
   std::vector<Microseconds> fetch_times;
+  // If not empty, the real send times are unknown, so the check neither passes nor fails.
+  std::string invalid_reason;
 
   void merge_report(const CheckReport& other);
   uint64_t get_violation_count(Violation violation) const;
   double get_gap_share() const;
-  // True if calls were checked, none has a violation and at most 0.1% of the observations are in gaps.
+  // True if the run is valid, calls were checked, none has a violation and at most 0.1% of the observations
+  // are in gaps.
   bool has_passed() const;
   std::string format_json() const;
 };

@@ -75,8 +75,8 @@ struct Lookup {
   bool is_sealed = false;
 };
 
-// Polls until the call that starts at `start` has a final state or `deadline` has passed. Both are Unix
-// times.
+// Polls until the call that really started at `start` has a final state or `deadline` has passed. Both are
+// Unix times.
 Lookup wait_for_seal(ApiClient& client, const std::string& call_id, Microseconds start, Microseconds deadline,
                      const std::function<bool(const ReportedCall&)>& awaits_revocation) {
   constexpr Microseconds kMaxStartError = kSecond;
@@ -108,9 +108,10 @@ CheckReport fetch_and_check(const TrafficModel& model, CallIndex index, ApiClien
   const auto awaits_revocation = [&](const ReportedCall& answer) {
     return is_excused_early_seal(model, index, answer, options);
   };
-  const Lookup lookup =
-      wait_for_seal(client, call_id, scenario_start + model.get_calls()[index].start,
-                    scenario_start + plan.end + kMaxSealDelay + options.max_lateness, awaits_revocation);
+  const Microseconds first_time = plan.packets[0].time;
+  const Microseconds start = scenario_start + first_time + get_lateness(index, first_time, options).min;
+  const Microseconds end = scenario_start + plan.end + get_lateness(index, plan.end, options).max;
+  const Lookup lookup = wait_for_seal(client, call_id, start, end + kMaxSealDelay, awaits_revocation);
   if (!lookup.is_sealed) return check_call(model, index, lookup.answer_json, "", options);
 
   const auto fetch_start = std::chrono::steady_clock::now();

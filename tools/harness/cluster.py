@@ -20,6 +20,7 @@ from email.message import Message
 from pathlib import Path
 from typing import Any
 
+from tools.harness.evidence import create_evidence_directory
 from tools.harness.processes import CALLCAP, Argument, has_exited, run_command, wait_until
 
 JsonObject = dict[str, Any]
@@ -209,7 +210,7 @@ def start_cluster(
             yield Cluster(directory, binary)
         finally:
             with defer_interrupts():
-                stop_cluster(directory, log_directory)
+                stop_cluster(directory, log_directory or create_evidence_directory("cluster"))
 
 
 def stop_cluster(directory: Path, log_directory: Path | None) -> None:
@@ -219,5 +220,8 @@ def stop_cluster(directory: Path, log_directory: Path | None) -> None:
         for node in Cluster(directory).nodes.values():
             if log_directory and node.log_file.exists():
                 shutil.copy(node.log_file, log_directory / f"{node.name}.log")
+        for send_log in directory.glob("send-log-*.txt"):
+            if log_directory:
+                shutil.copy(send_log, log_directory)
     finally:
         run_command(CALLCAP, "cluster", "down", "--directory", directory)

@@ -5,6 +5,7 @@ import signal
 import sys
 from collections.abc import Callable
 
+from tools.harness.evidence import keep_evidence_on_failure
 from tools.harness.processes import CALLCAP, CALLCAP_TRAFFIC, HarnessError
 
 TERMINATION_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
@@ -31,7 +32,8 @@ def run_program(main: Callable[[], None]) -> None:
     for signal_number in TERMINATION_SIGNALS:
         signal.signal(signal_number, raise_interrupt_once)
     try:
-        main()
+        with keep_evidence_on_failure():
+            main()
     except HarnessError as error:
         sys.exit(f"error: {error}")
     except KeyboardInterrupt:

@@ -6,8 +6,10 @@
 #include <future>
 #include <thread>
 
+#include "traffic/files.h"
 #include "traffic/observation_stream.h"
 #include "traffic/packet_socket.h"
+#include "traffic/send_log.h"
 
 namespace callcap::traffic {
 namespace {
@@ -16,6 +18,7 @@ namespace {
 constexpr Microseconds kMaxThreadSkew = kMinPortIdleTime / 2;
 // Shorter sleeps would cost more CPU time than the packets.
 constexpr Microseconds kMinSleepTime = 500;
+constexpr std::chrono::seconds kSendLogInterval{1};
 
 double get_thread_cpu_seconds() {
   timespec time{};
@@ -52,6 +55,7 @@ class ShardPlayer {
 
   LiveResult play_shard() {
     LiveResult result;
+    Lateness lateness;
     for (ObservationStream stream(model_, selection_); wait_until(stream.get_next_time());) {
       const GeneratedObservation observation = stream.take_observation();
       PointSockets* sockets = sockets_[observation.tap.point_index].get();
@@ -62,13 +66,19 @@ class ShardPlayer {
       } else {
         ++result.failed_send_count;
       }
+      lateness.min = now_ - observation.time;
       update_time();
-      result.max_lateness = std::max(result.max_lateness, now_ - observation.time);
+      lateness.max = now_ - observation.time;
+      recorder_.record_send(observation.time, lateness);
+      result.max_lateness = std::max(result.max_lateness, lateness.max);
     }
+    recorder_.record_send(kNever, lateness);
     result.cpu_seconds = get_thread_cpu_seconds();
     sockets_.clear();  // Closing a packet socket blocks for milliseconds, so the threads do it in parallel.
     return result;
   }
+
+  void write_send_log(std::ostream& output) { recorder_.write_ranges(selection_.shard_index, output); }
 
  private:
   struct PointSockets {
@@ -108,6 +118,7 @@ class ShardPlayer {
   std::vector<std::unique_ptr<PointSockets>> sockets_;  // By point index.
   Microseconds now_ = INT64_MIN;
   Microseconds slowest_progress_ = 0;
+  SendRecorder recorder_;
 };
 
 }  // namespace
@@ -117,11 +128,18 @@ LiveResult play_traffic(const TrafficModel& model, const LiveOptions& options) {
   std::vector<std::unique_ptr<ShardPlayer>> players;
   for (int index = 0; index < options.thread_count; ++index)
     players.push_back(std::make_unique<ShardPlayer>(model, options, index, progress));
+  std::ofstream send_log = create_file(options.send_log_file.empty() ? "/dev/null" : options.send_log_file);
+  write_send_log_header(model.get_scenario().start_unix_time, options.thread_count, send_log);
   std::vector<std::future<LiveResult>> futures;
   for (const auto& player : players)
     futures.push_back(std::async(std::launch::async, &ShardPlayer::play_shard, player.get()));
   LiveResult total;
   for (auto& future : futures) {
+    // This thread writes the log, so that a slow disk delays no packet.
+    for (bool has_ended = false; !has_ended; send_log.flush()) {
+      has_ended = future.wait_for(kSendLogInterval) == std::future_status::ready;
+      for (const auto& player : players) player->write_send_log(send_log);
+    }
     const LiveResult result = future.get();
     total.volume.observation_count += result.volume.observation_count;
     total.volume.wire_bytes += result.volume.wire_bytes;

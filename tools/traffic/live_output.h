@@ -20,6 +20,7 @@ struct LiveOptions {
   int thread_count = 1;
   // How far this machine's wall clock is ahead of the clock that the scenario's start time refers to.
   Microseconds clock_correction = 0;
+  std::string send_log_file;  // If not empty, receives the text of a SendLog while the traffic runs.
 };
 
 struct LiveResult {

@@ -11,10 +11,15 @@
 namespace callcap::traffic {
 namespace {
 
+constexpr int kInvalidRunExitCode = 3;
+// A larger allowance for every packet would hide losses and late seals, and confuse calls with one Call-ID.
+constexpr Microseconds kMaxUnloggedLateness = kSecond;
+
 struct Arguments {
   std::string dump_directory;
   std::string history_directory;
   std::string failure_directory;
+  std::vector<std::string> send_log_files;
   ApiAccess access;
   CallSelection selection;
   CheckOptions options;
@@ -49,8 +54,21 @@ void run_check(const TrafficModel& model, Arguments& arguments) {
   arguments.options.accepts_early_seal = !arguments.history_directory.empty();
   for (const auto& [node, start, end] : arguments.outages)
     arguments.options.outages.push_back({node, from_seconds(start), from_seconds(end)});
-  const CheckReport report = check_source(model, arguments);
+  CheckOptions& options = arguments.options;
+  if (!arguments.send_log_files.empty()) options.max_lateness = 0;
+  for (const std::string& file : arguments.send_log_files) {
+    const SendLog& log =
+        options.send_logs.emplace_back(read_file(file), model.get_scenario().start_unix_time);
+    options.max_lateness = std::max(options.max_lateness, log.get_max_lateness());
+  }
+  CheckReport report = check_source(model, arguments);
+  if (options.send_logs.empty() && options.max_lateness > kMaxUnloggedLateness) {
+    report.invalid_reason =
+        fmt::format("--max-lateness-ms is {}, and values above {} need --send-log",
+                    options.max_lateness / kMillisecond, kMaxUnloggedLateness / kMillisecond);
+  }
   fmt::print("{}\n", report.format_json());
+  if (!report.invalid_reason.empty()) throw CLI::RuntimeError(kInvalidRunExitCode);
   if (!report.has_passed()) throw CLI::RuntimeError(1);
 }
 
@@ -99,7 +117,9 @@ void add_check_command(CLI::App& application) {
                   "Draw the sample from a Zipf distribution")
       ->needs("--sample");
   add_time_option(command, "--max-lateness-ms", kMillisecond, arguments->options.max_lateness,
-                  "The value that play printed");
+                  "Without --send-log: the value that play printed");
+  command.add_option("--send-log", arguments->send_log_files, "The real send times that each play recorded")
+      ->envname("CALLCAP_SEND_LOG");
   command.add_option("--outage", arguments->outages, "An injected outage: NODE START END, in Unix seconds");
 }
 

@@ -55,20 +55,21 @@ void add_play_command(CLI::App& application) {
     std::string cluster_file;
     int thread_count = 1;
     double clock_correction_ms = 0;
+    std::string send_log_file;
   };
   const auto arguments = std::make_shared<Arguments>();
-  CLI::App& command =
-      add_scenario_command(application, "play", "Send the traffic on veth interfaces in real time",
-                           [=](const TrafficModel& model) {
-                             const LiveResult result = play_traffic(
-                                 model, {read_veth_pairs(arguments->cluster_file), arguments->thread_count,
-                                         from_seconds(arguments->clock_correction_ms / 1000)});
-                             ordered_json report = describe_volume(model, result.volume);
-                             report["failed_send_count"] = result.failed_send_count;
-                             report["max_lateness_ms"] = 1000 * to_seconds(result.max_lateness);
-                             report["cpu_seconds"] = result.cpu_seconds;
-                             fmt::print("{}\n", report.dump());
-                           });
+  CLI::App& command = add_scenario_command(
+      application, "play", "Send the traffic on veth interfaces in real time",
+      [=](const TrafficModel& model) {
+        const LiveResult result = play_traffic(
+            model, {read_veth_pairs(arguments->cluster_file), arguments->thread_count,
+                    from_seconds(arguments->clock_correction_ms / 1000), arguments->send_log_file});
+        ordered_json report = describe_volume(model, result.volume);
+        report["failed_send_count"] = result.failed_send_count;
+        report["max_lateness_ms"] = 1000 * to_seconds(result.max_lateness);
+        report["cpu_seconds"] = result.cpu_seconds;
+        fmt::print("{}\n", report.dump());
+      });
   command
       .add_option("--cluster", arguments->cluster_file,
                   "A cluster.json that lists the interfaces on this machine")
@@ -76,6 +77,10 @@ void add_play_command(CLI::App& application) {
   command.add_option("--threads", arguments->thread_count, "Sending threads")->check(CLI::Range(1, 256));
   command.add_option("--clock-correction-ms", arguments->clock_correction_ms,
                      "How far this machine's clock is ahead of the scenario's");
+  command
+      .add_option("--send-log", arguments->send_log_file,
+                  "Record the real send times in this file, for check")
+      ->envname("CALLCAP_SEND_LOG");
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include <nlohmann/json.hpp>
+#include <sstream>
 
 #include "traffic/observation_stream.h"
 
@@ -197,6 +198,88 @@ TEST_F(CallCheckerTest, FindsWrongTimestampUnlessGeneratorWasLate) {
   expect_only_violation(kWrongTimestamp);
   options_.max_lateness = kSecond;
   EXPECT_TRUE(check_dump().has_passed());
+}
+
+// The generator stalls for 3 s at 5 s, and then sends the overdue packets at once.
+class StalledGeneratorTest : public CallCheckerTest {
+ protected:
+  static constexpr Microseconds kStallStart = 5 * kSecond;
+  static constexpr Microseconds kStallEnd = 8 * kSecond;
+
+  void play_until(Microseconds end) {
+    SendRecorder recorder;
+    for (Packet& packet : packets_) {
+      const Microseconds lateness =
+          packet.time >= kStallStart && packet.time < kStallEnd ? kStallEnd - packet.time : 0;
+      if (packet.time < end) recorder.record_send(packet.time, {lateness, lateness});
+      packet.time += lateness;
+    }
+    if (end == kNever) recorder.record_send(kNever, {});
+    std::ostringstream text;
+    write_send_log_header(to_unix_time(0), 1, text);
+    recorder.write_ranges(0, text);
+    options_.max_lateness = options_.send_logs.emplace_back(text.str(), to_unix_time(0)).get_max_lateness();
+  }
+
+  void expect_violation_only_with_send_log(Violation violation, uint64_t count = 1) {
+    expect_only_violation(violation, count);
+    options_.send_logs.clear();
+    EXPECT_EQ(check_dump().get_violation_count(violation), 0);
+  }
+};
+
+TEST_F(StalledGeneratorTest, PassesExactDump) {
+  play_until(kNever);
+  EXPECT_TRUE(check_dump().has_passed()) << check_dump().format_json();
+}
+
+TEST_F(StalledGeneratorTest, FindsWrongTimestampOfPunctualPacket) {
+  play_until(kNever);
+  packets_.back().time += kSecond;
+  expect_violation_only_with_send_log(kWrongTimestamp);
+}
+
+TEST_F(StalledGeneratorTest, FindsSilentLossShortlyBeforeAGap) {
+  play_until(kNever);
+  remove_packets("relay1", 4 * kSecond, 4500 * kMillisecond);
+  add_gap("relay1", 4 * kSecond, 4500 * kMillisecond);
+  expect_violation_only_with_send_log(kSilentLoss,
+                                      remove_packets("relay1", 3 * kSecond, 3500 * kMillisecond));
+}
+
+TEST_F(StalledGeneratorTest, GapAtThePlannedTimeCoversNoLatePacket) {
+  play_until(kNever);
+  const size_t removed_count = remove_packets("relay1", kStallEnd, kStallEnd);
+  add_gap("relay1", kStallStart, kStallEnd - 200 * kMillisecond);
+  EXPECT_EQ(check_dump().get_violation_count(kSilentLoss), removed_count);
+  options_.send_logs.clear();
+  EXPECT_LT(check_dump().get_violation_count(kSilentLoss), removed_count / 4);
+}
+
+TEST_F(StalledGeneratorTest, FindsLateSealOfPunctualEnd) {
+  play_until(kNever);
+  manifest_["sealed_at"] = format_time(plan_.end + 61 * kSecond);
+  expect_violation_only_with_send_log(kLateSeal);
+}
+
+TEST_F(StalledGeneratorTest, IncompleteSendLogIsInvalid) {
+  play_until(kStallEnd);
+  const json report = json::parse(check_dump().format_json());
+  EXPECT_EQ(report["verdict"], "invalid");
+  EXPECT_EQ(report["passed"], false);
+}
+
+TEST(SendLogTest, BoundsEachThreadAndEqualPlannedTimes) {
+  const SendLog log("7 2\n0 0 10 0 1\n1 0 90 5 6\n0 10 20 40 41\n0 30 90 2 3\n0 95 99 50", 7);
+  const auto get_bounds = [&](CallIndex index, Microseconds time) {
+    return std::vector{log.get_lateness(index, time).min, log.get_lateness(index, time).max};
+  };
+  EXPECT_THAT(get_bounds(2, 9), testing::ElementsAre(0, 1));
+  EXPECT_THAT(get_bounds(2, 10), testing::ElementsAre(0, 41));
+  EXPECT_THAT(get_bounds(2, 20), testing::ElementsAre(40, 41));
+  EXPECT_THAT(get_bounds(3, 20), testing::ElementsAre(5, 6));
+  EXPECT_FALSE(log.contains_time(2, 95));
+  EXPECT_THROW(SendLog("7 2\n", 8), std::invalid_argument);
 }
 
 TEST_F(CallCheckerTest, FindsSilentLoss) {

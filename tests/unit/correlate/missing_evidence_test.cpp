@@ -666,6 +666,17 @@ TEST_F(UnusedProxyTest, DeadMediaNodesCauseAGapInAStreamThatStartsAfterItsCall) 
   expect_call_with_gaps(fabric, first);
 }
 
+// Unlike an outage, a partition loses no evidence of a next call on the port.
+TEST_F(UnusedProxyTest, StreamThatStartsAfterItsCallIsAddedOnceTheMediaNodesReturn) {
+  fabric.send_call(0, 2, other_relay_call, 30);
+  fabric.get_node(kGateway).partition = fabric.get_node(kOtherRelay).partition = get_range(10, 400);
+  fabric.send_rtp(61.52, 64, {{first.caller, first.access}}, 10, first.id);
+  fabric.run_until(150);
+  expect_call_with_gaps(fabric, first);
+  fabric.run_until(460);
+  expect_exact_call(fabric, first);
+}
+
 TEST_F(UnusedProxyTest, DeadMediaNodesCauseNoGapInAStreamThatStartsLateInItsCall) {
   fabric.send_call(0, 2, other_relay_call, 30);
   fabric.get_node(kGateway).outage = fabric.get_node(kOtherRelay).outage = get_range(10, 500);
