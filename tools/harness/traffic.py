@@ -39,7 +39,7 @@ def run_traffic_command(
     evidence_directory = create_evidence_directory("check") if command == "check" else None
     if evidence_directory and "--failure-directory" not in arguments:
         arguments += ("--failure-directory", evidence_directory)
-    command_line = (CALLCAP_TRAFFIC, command, json.dumps(scenario), *arguments)
+    command_line: list[Argument] = [CALLCAP_TRAFFIC, command, json.dumps(scenario), *arguments]
     result = run_command(*command_line, exit_codes=EXIT_CODES, environment=environment)
     if evidence_directory:
         (evidence_directory / "command.txt").write_text(shlex.join(result.args) + "\n")
