@@ -1,7 +1,6 @@
 """Keeps the logs and checker reports of a program that fails."""
 
 import contextlib
-import os
 import shutil
 import sys
 import tempfile
@@ -24,7 +23,7 @@ def keep_evidence_on_failure() -> Iterator[None]:
         raise
     finally:
         _root_directories.pop()
-        if has_failed and os.listdir(root_directory):
+        if has_failed and any(root_directory.glob("*/*")):
             print(f"The logs and checker reports are in {root_directory}", file=sys.stderr, flush=True)
         else:
             shutil.rmtree(root_directory)
