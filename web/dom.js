@@ -139,7 +139,9 @@ export function createTable(titles, rows) {
  */
 export function createActionButton(label, errorContainer, action, className = '') {
   const button = createHtml('button', {type: 'button', class: className}, label);
-  button.addEventListener('click', async () => {
+  button.addEventListener('click', async (event) => {
+    // The second click of a double click can hit a button that the first one has moved there.
+    if (event.detail > 1) return;
     button.disabled = true;
     errorContainer.replaceChildren();
     await action().catch((error) => showError(errorContainer, error));

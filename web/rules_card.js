@@ -6,6 +6,8 @@ const SELECTIONS = ['number', 'peer', 'header', 'finding'];
 const COMMANDS = ['pause_header', 'resume_header', 'pause_dtmf', 'resume_dtmf'];
 const DAY_SECONDS = 86400;
 const MAX_ROW_COUNT = 100;
+// A removal moves another rule's button under the pointer.
+const REMOVAL_INTERVAL_MS = 700;
 
 /** @typedef {Record<string, string> & {payload_retention_seconds?: number}} Rule */
 
@@ -48,7 +50,7 @@ export async function createRulesCard() {
     rule.payload_retention_seconds ? `${Number((rule.payload_retention_seconds / DAY_SECONDS).toPrecision(3))} days` : '',
     formatSettings(rule, COMMANDS),
     `${formatTime(rule.created_at)} by ${rule.user}`,
-    createActionButton('Remove', output, () => changeRules(`rules/${rule.id}`, 'DELETE')),
+    createActionButton('Remove', output, () => removeRule(rule.id)),
   ];
   function showRules() {
     const text = filter.querySelector('input')?.value.trim().toLowerCase() ?? '';
@@ -73,7 +75,17 @@ export async function createRulesCard() {
     await loadRules();
   }
 
-  const addButton = createActionButton('Add rule', output, () => changeRules(`rules?${makeRuleQuery(form)}`, 'POST'), 'primary');
+  /** @param {string} id */
+  async function removeRule(id) {
+    list.inert = true;
+    await changeRules(`rules/${id}`, 'DELETE').finally(() => setTimeout(() => list.inert = false, REMOVAL_INTERVAL_MS));
+  }
+  async function addRule() {
+    await changeRules(`rules?${makeRuleQuery(form)}`, 'POST');
+    /** @type {HTMLInputElement} */ (form.elements.namedItem('value')).value = '';
+  }
+
+  const addButton = createActionButton('Add rule', output, addRule, 'primary');
   /** @type {HTMLFormElement} */
   const form = createHtml('form', {class: 'controls'},
     createHtml('label', {}, 'Calls with', createSelect('selection', SELECTIONS)),

@@ -61,12 +61,12 @@ async function requestDumps(ids, parameters, output) {
 /**
  * Saves one archive with the dumps of the calls `ids`, and the list of those that could not be fetched.
  * @param {string[]} ids
- * @param {URLSearchParams} parameters
+ * @param {() => URLSearchParams} getParameters Returns the present privacy choices, also for a retry.
  * @param {HTMLElement} output Shows the progress and what the archive lacks.
  * @param {string} stem Of the archive's name.
  */
-async function downloadCalls(ids, parameters, output, stem = 'calls') {
-  const dumps = await requestDumps(ids, parameters, output);
+async function downloadCalls(ids, getParameters, output, stem = 'calls') {
+  const dumps = await requestDumps(ids, getParameters(), output);
   const files = [...dumps.values()].map(({headers, body}) => new File([body], getDumpName(headers)));
   const headerLists = [...dumps.values()].map(({headers}) => headers);
   showNotice(output, describeMissingMedia(headerLists));
@@ -84,7 +84,7 @@ async function downloadCalls(ids, parameters, output, stem = 'calls') {
     showNotice(output, `Calls that the archive lacks, listed in its ${missingList.name}: ${missingIds.length}.`);
   }
   output.append(createActionButton('Retry the missing calls', output,
-    () => downloadCalls(missingIds, parameters, output, 'calls-retried')));
+    () => downloadCalls(missingIds, getParameters, output, 'calls-retried')));
 }
 
 /**
@@ -106,11 +106,11 @@ export function createExportCard(getCalls, peer) {
   const peerInput = createPersistentCheckbox('peer_only');
   const payloadInput = createPersistentCheckbox('no_payload');
   const output = createHtml('div', {class: 'notices'});
-  const download = async () => {
+  const getParameters = () => {
     if (peerInput.checked && !peer) throw new Error('Search for a peer, or clear “Only the packets of the peer”.');
-    const parameters = new URLSearchParams({no_payload: String(payloadInput.checked), ...peerInput.checked && {peer}});
-    await downloadCalls(getCalls().map((call) => call.id), parameters, output);
+    return new URLSearchParams({no_payload: String(payloadInput.checked), ...peerInput.checked && {peer}});
   };
+  const download = () => downloadCalls(getCalls().map((call) => call.id), getParameters, output);
   return createCard('Files of the listed calls',
     createHtml('div', {class: 'export-form'},
       (peer || peerInput.checked) &&

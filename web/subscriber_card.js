@@ -1,11 +1,11 @@
 import {getCallPath, requestJson, requestResource} from './api.js';
-import {createActionButton, createCard, createField, createHtml, createTable} from './dom.js';
+import {createActionButton, createBadge, createCard, createField, createHtml, createTable} from './dom.js';
 import {formatTime} from './format.js';
 
 const POLL_INTERVAL_MS = 500;
 const MAX_ROW_COUNT = 100;
 
-/** @typedef {{id: string, start: string, from: string, to: string}} ListedCall */
+/** @typedef {{id: string, start: string, from: string, to: string, is_kept?: boolean}} ListedCall */
 /** @typedef {{id: string, number: string, user: string, created_at: string, state: string, message: string}} Action */
 
 /**
@@ -13,11 +13,11 @@ const MAX_ROW_COUNT = 100;
  * @param {ListedCall[]} calls
  */
 function createCallList(title, calls) {
-  const rows = calls.slice(0, MAX_ROW_COUNT).map(({id, start, from, to}) =>
-    [createHtml('a', {href: `#/${getCallPath(id)}`}, formatTime(start)), from, to]);
+  const rows = calls.slice(0, MAX_ROW_COUNT).map(({id, start, from, to, is_kept: isKept}) =>
+    [createHtml('a', {href: `#/${getCallPath(id)}`}, formatTime(start)), from, to, !!isKept && createBadge('kept', 'warning')]);
   return createHtml('div', {}, calls.length > 0 && [
     createHtml('h3', {}, `${title} (${calls.length > MAX_ROW_COUNT ? `latest ${MAX_ROW_COUNT} of ` : ''}${calls.length})`),
-    createTable(['Start', 'Caller', 'Callee'], rows),
+    createTable(['Start', 'Caller', 'Callee', ''], rows),
   ]);
 }
 
@@ -63,8 +63,10 @@ export async function createSubscriberCard() {
   async function runAction(path, parameters, method) {
     /** @type {Action} */
     let action = (await requestResource(`${path}?${new URLSearchParams(parameters)}`, {method})).json;
+    // A finished action has no number.
+    const {number} = action;
     while (true) {
-      output.replaceChildren(createHtml('p', {class: 'notice warning', role: 'status'}, action.message));
+      output.replaceChildren(createHtml('p', {class: 'notice warning', role: 'status'}, `${number}: ${action.message}`));
       if (action.state !== 'running') return loadHolds();
       await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
       action = await requestJson(`subscriber-actions/${action.id}`);
@@ -74,17 +76,28 @@ export async function createSubscriberCard() {
   async function planErasure() {
     const parameters = {number: getNumber(), include_kept: String(keptInput.checked)};
     const plan = await requestJson(`erasures?${new URLSearchParams(parameters)}`);
+    if (parameters.number !== getNumber() || parameters.include_kept !== String(keptInput.checked)) return;
+    /** @type {ListedCall[]} */
+    const calls = plan.calls;
+    const keptCount = calls.filter((call) => call.is_kept).length;
     const erase = async () => {
-      if (confirm(`Erase the calls of ${plan.number}? It cannot be undone.`)) {
-        await runAction('erasures', {...parameters, number: plan.number}, 'POST');
+      const warning = keptCount > 0 ? ` ${keptCount} of them are kept or under a hold.` : '';
+      if (confirm(`Erase the ${calls.length} listed calls of ${plan.number}?${warning} It cannot be undone.`)) {
+        await runAction('erasures', {...parameters, number: plan.number, plan: plan.plan}, 'POST');
       }
     };
-    output.replaceChildren(
-      createCallList('Calls to erase', plan.calls),
+    output.replaceChildren(createHtml('div', {class: 'erasure-preview'},
+      createCallList('Calls to erase', calls),
       createCallList('Kept calls, which are spared', plan.spared_calls),
-      createActionButton(`Erase ${plan.is_truncated ? 'at least ' : ''}${plan.calls.length} calls of ${plan.number}`, output, erase));
+      createCallList('Calls that may be of another subscriber, and are spared', plan.uncertain_calls),
+      plan.is_truncated && createHtml('p', {class: 'notice'}, 'The number also has older calls. List it again after this erasure.'),
+      createActionButton(`Erase ${calls.length} calls of ${plan.number}`, output, erase)));
   }
 
+  // A preview is valid only for the choices that it was made with.
+  for (const element of [numberField, keptInput]) {
+    element.addEventListener('input', () => output.querySelector('.erasure-preview')?.remove());
+  }
   await loadHolds();
   return createCard('Holds and erasure by number',
     createHtml('div', {class: 'controls'},

@@ -8,6 +8,7 @@
 #include "api/call_retention.h"
 #include "api/handlers.h"
 #include "api/related_calls.h"
+#include "api/subscriber_number.h"
 #include "api/subscriber_store.h"
 
 namespace callcap {
@@ -71,9 +72,11 @@ ApiResult keep_call(const ApiRequest& request, pb::Manifest manifest) {
 ApiResult release_call(const ApiRequest& request, pb::Manifest manifest) {
   ApiBackend& backend = request.backend;
   ASSIGN_OR_RETURN(const auto holds, backend.run_on_loop([&] { return read_holds(backend.index); }));
-  const pb::SubscriberAction* hold = find_hold(holds, manifest);
+  const pb::SubscriberAction* hold = find_hold(holds, list_parties(manifest));
   const std::string id = manifest.id();
-  if (!manifest.keep_state().is_kept_directly()) {
+  // A failed node can leave a call held after the end of its hold.
+  const bool is_orphaned = manifest.keep_state().is_held() && !hold;
+  if (!manifest.keep_state().is_kept_directly() && !is_orphaned) {
     return absl::InvalidArgumentError(
         hold ? fmt::format("call {} is kept only by the hold on {}; release that number", id, hold->number())
              : fmt::format("call {} is not kept by its id", id));
@@ -83,6 +86,9 @@ ApiResult release_call(const ApiRequest& request, pb::Manifest manifest) {
     // The hold may not have reached the call yet.
     if (hold && !manifest.keep_state().is_held())
       CO_RETURN_IF_ERROR(co_await backend.index.keep_call(manifest, {}, pb::KeepRecord::HOLD));
+    if (is_orphaned)
+      CO_RETURN_IF_ERROR(
+          co_await release_kept_call(backend.node, backend.index, manifest, pb::KeepRecord::HOLD));
     co_return co_await release_kept_call(backend.node, backend.index, manifest, pb::KeepRecord::DIRECT);
   })));
   return make_confirmation(
@@ -101,7 +107,7 @@ ApiResult delete_call(const ApiRequest& request, pb::Manifest manifest) {
     if (manifest.is_kept()) return refuse_kept_call();
     // A hold keeps a call some seconds after its seal.
     ASSIGN_OR_RETURN(const auto holds, backend.run_on_loop([&] { return read_holds(backend.index); }));
-    if (find_hold(holds, manifest)) return refuse_kept_call();
+    if (find_hold(holds, list_parties(manifest))) return refuse_kept_call();
   }
   if (manifest.may_include_other_call() && !includes_other_call) {
     return refuse_deletion(request, manifest.id(), "call_may_include_other_call",

@@ -98,11 +98,15 @@ Task<StatusOr<bool>> confirm_keep(NodeContext& context, IndexClient& index, std:
   }
 }
 
-Task<Status> check_call_is_unkept(IndexClient& index, std::string id) {
+Task<Status> check_call_is_unkept(IndexClient& index, HoldReader& holds, std::string id) {
   const StatusOr<std::vector<pb::Manifest>> calls = co_await index.find_calls(id);
   CO_RETURN_IF_ERROR(to_unavailable(calls.status()));
-  if (std::ranges::any_of(*calls, &pb::Manifest::is_kept))
-    co_return absl::FailedPreconditionError("it is kept");
+  for (const pb::Manifest& call : *calls) {
+    // A hold keeps a call only some seconds after the hold's start and the call's seal.
+    const StatusOr<bool> has_hold = co_await holds.has_hold(call);
+    if (call.is_kept() || has_hold.value_or(false)) co_return absl::FailedPreconditionError("it is kept");
+    CO_RETURN_IF_ERROR(to_unavailable(has_hold.status()));
+  }
   co_return absl::OkStatus();
 }
 
@@ -139,6 +143,12 @@ Task<Status> copy_and_keep_call(NodeContext& context, IndexClient& index, StoreC
 }
 
 Task<Status> delete_unkept_call(NodeContext& context, IndexClient& index, pb::Manifest manifest) {
+  HoldReader holds(context.loop, index);
+  co_return co_await delete_unkept_call(context, index, holds, std::move(manifest));
+}
+
+Task<Status> delete_unkept_call(NodeContext& context, IndexClient& index, HoldReader& holds,
+                                pb::Manifest manifest) {
   const Timestamp deadline = context.clock.get_time() + kDeletionTimeout;
   const CatalogEntry intent{.key = fmt::format("{}{:016x}", make_intent_prefix(manifest.legs(0).id()),
                                                context.loop.generate_random()),
@@ -146,7 +156,7 @@ Task<Status> delete_unkept_call(NodeContext& context, IndexClient& index, pb::Ma
                             .value = manifest.id(),
                             .expires_at = context.clock.get_time() + context.retention};
   Status status = to_unavailable(co_await index.put_entry(intent));
-  if (status.ok()) status = co_await check_call_is_unkept(index, manifest.id());
+  if (status.ok()) status = co_await check_call_is_unkept(index, holds, manifest.id());
   // The intent then stays, because the tombstones of a failed deletion can be on one replica.
   if (status.ok()) co_return to_unavailable(co_await index.delete_call(std::move(manifest), deadline));
   (co_await withdraw_intent(index, intent)).IgnoreError();
@@ -180,6 +190,7 @@ Task<StatusOr<SearchPage>> find_kept_calls(IndexClient& index, std::string page_
 Task<Status> release_kept_call(NodeContext& context, IndexClient& index, pb::Manifest manifest,
                                pb::KeepRecord::Reason reason) {
   CO_RETURN_IF_ERROR(co_await write_change_marker(context.loop, index, kReleaseMarkerName, 1));
+  const Timestamp start = context.clock.get_time();
   CO_RETURN_IF_ERROR(co_await schedule_expiry(context, index, manifest, kReleaseTimeout));
   std::vector<pb::Record> records;
   for (const pb::ManifestLeg& leg : manifest.legs()) {
@@ -189,7 +200,11 @@ Task<Status> release_kept_call(NodeContext& context, IndexClient& index, pb::Man
     release.set_version(manifest.keep_state().version() + 1);
     release.set_is_release(true);
   }
-  co_return co_await index.add_records(std::move(records));
+  Status status = co_await index.add_records(std::move(records));
+  // The entry can have been processed while the call was still kept.
+  if (context.clock.get_time() - start > kReleaseTimeout - kMaxReplicaClockLag)
+    status.Update(co_await schedule_expiry(context, index, manifest, kReleaseTimeout));
+  co_return status;
 }
 
 Task<Status> ReleasedCallExpiry::delete_expired_calls() {
@@ -221,9 +236,12 @@ Task<Status> ReleasedCallExpiry::process_entry(CatalogEntry entry) {
     // The retention can have been raised.
     const bool is_expired =
         call.state() == pb::Manifest::SEALED && call.end() < context_.get_retention_horizon();
-    const Status status = co_await (is_expired ? delete_unkept_call(context_, index_, call)
-                                               : schedule_expiry(context_, index_, call, kMinute));
-    if (!absl::IsFailedPrecondition(status)) CO_RETURN_IF_ERROR(status);
+    Status status;
+    if (is_expired) status = co_await delete_unkept_call(context_, index_, holds_, call);
+    // A hold can be released before it has kept the call.
+    if (!is_expired || absl::IsFailedPrecondition(status))
+      status = co_await schedule_expiry(context_, index_, call, kMinute);
+    CO_RETURN_IF_ERROR(status);
   }
   co_return co_await index_.put_entry(
       {.key = entry.key, .version = 2, .expires_at = context_.clock.get_time()});

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "api/hold_reader.h"
 #include "index/index_client.h"
 #include "store/store_client.h"
 
@@ -23,7 +24,10 @@ Task<StatusOr<SearchPage>> find_kept_calls(IndexClient& index, std::string page_
 Task<Status> release_kept_call(NodeContext& context, IndexClient& index, pb::Manifest manifest,
                                pb::KeepRecord::Reason reason);
 
-// Returns FailedPrecondition, and erases nothing, if the call is kept. Any other failure gives Unavailable.
+// Returns FailedPrecondition, and erases nothing, if the call is kept or a hold selects it. Any other failure
+// gives Unavailable.
+Task<Status> delete_unkept_call(NodeContext& context, IndexClient& index, HoldReader& holds,
+                                pb::Manifest manifest);
 Task<Status> delete_unkept_call(NodeContext& context, IndexClient& index, pb::Manifest manifest);
 
 // Deletes released calls, whose records and copied blocks do not expire by themselves.
@@ -38,6 +42,7 @@ class ReleasedCallExpiry {
 
   NodeContext& context_;
   IndexClient& index_;
+  HoldReader holds_{context_.loop, index_};
   std::string cursor_;  // Skips the removed entries. An entry can arrive behind it, so it is reset at times.
   Timestamp reset_time_ = 0;
 };

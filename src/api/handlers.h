@@ -92,6 +92,9 @@ ApiResult get_stop_safety(const ApiRequest& request);
 ApiResult start_maintenance(const ApiRequest& request);
 ApiResult end_maintenance(const ApiRequest& request);
 
+// Calls `handler` unless the calls of the subscriber number `number` show several subscribers.
+ApiResult handle_unambiguous_number(const ApiRequest& request, const std::string& number,
+                                    const std::function<ApiResult()>& handler);
 ApiResult add_hold(const ApiRequest& request);
 ApiResult release_hold(const ApiRequest& request);
 ApiResult list_holds_and_kept_calls(const ApiRequest& request);

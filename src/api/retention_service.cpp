@@ -111,7 +111,7 @@ class RetentionService {
 
   Task<> run_pass(Job& job, Duration interval) {
     job.due_time = kMaxTimestamp;
-    co_await job.worker->run_pass();
+    co_await job.worker->run_pass(interval);
     job.due_time = context_.loop.get_monotonic_time() + interval;
   }
 

@@ -162,8 +162,9 @@ ApiResult change_rule(const ApiRequest& request, pb::Rule rule, const char* acti
                               format_rule_id(rule.id()), outcome))));
   Json body = make_rule_json(rule);
   body["effective_at"] = format_time(backend.node.clock.get_time() + kRuleLease);
-  body["message"] = fmt::format("rule {} is {}, for the calls that start from {} at the latest",
-                                format_rule_id(rule.id()), outcome, body["effective_at"].get<std::string>());
+  body["message"] = fmt::format(
+      "rule {} is {}, for the calls{} that start from {} at the latest", format_rule_id(rule.id()), outcome,
+      rule.has_number() ? " of " + rule.number() : "", body["effective_at"].get<std::string>());
   return make_json_response(body);
 }
 
@@ -176,7 +177,9 @@ ApiResult add_rule(const ApiRequest& request) {
   rule.set_id(
       backend.run_on_loop([&]() -> Task<uint64_t> { co_return backend.node.loop.generate_random(); }));
   rule.set_user(request.token.name());
-  return change_rule(request, std::move(rule), "add_rule", "added", &pb::Rule::set_created_at);
+  return handle_unambiguous_number(request, rule.number(), [&] {
+    return change_rule(request, rule, "add_rule", "added", &pb::Rule::set_created_at);
+  });
 }
 
 ApiResult remove_rule(const ApiRequest& request) {

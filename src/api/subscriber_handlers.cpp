@@ -4,12 +4,12 @@
 #include <nlohmann/json.hpp>
 
 #include "api/call_retention.h"
+#include "api/erasure_preview.h"
 #include "api/handlers.h"
 #include "api/subscriber_number.h"
 #include "api/subscriber_store.h"
 #include "base/number_matching.h"
 #include "cluster/credentials.h"
-#include "rules/rule_set.h"
 #include "runtime/synchronization.h"
 
 namespace callcap {
@@ -18,79 +18,55 @@ namespace {
 using Json = nlohmann::ordered_json;
 using Action = pb::SubscriberAction;
 
-constexpr size_t kSearchPageSize = 1000;
 // A client waits 12 s for an answer. A plan that takes longer is incomplete, and says so.
 constexpr Duration kPlanTimeout = 6 * kSecond;
+constexpr int kMaxPrintedIdCount = 20;
 
-struct SubscriberCalls {
+struct Subscriber {
   std::string number;
-  std::vector<CallSummary> calls;
-  std::vector<std::string> candidates;
-  bool is_truncated = false;
+  // For a `number` without a country code, the only international one among its calls. Otherwise `number`.
+  std::string full_number;
+  Timestamp deadline = 0;  // Monotonic, for the searches of the request.
 };
 
-pb::Manifest make_party_manifest(const CallSummary& summary) {
-  pb::Manifest manifest;
-  pb::LegRecord& leg = *manifest.add_legs()->mutable_state();
-  leg.set_from_number(summary.from_number);
-  leg.set_to_number(summary.to_number);
-  return manifest;
+// False for an international number, a short code and a name.
+bool is_national(std::string_view number) { return !get_subscriber_digits(number).empty(); }
+
+HttpResponse refuse_ambiguous_number(const std::string& number, const std::vector<std::string>& candidates) {
+  const std::string message =
+      fmt::format("number {} is ambiguous; give the whole number with its country code, such as: {}", number,
+                  fmt::join(candidates, ", "));
+  return make_json_response({{"error", "invalid_request"}, {"message", message}, {"candidates", candidates}},
+                            400);
 }
 
-// Reads one manifest for each pair of caller and callee that does not show the number.
-Task<StatusOr<std::vector<std::string>>> list_candidates(IndexClient& index,
-                                                         const SubscriberCalls& subscriber) {
-  std::set<std::string> forms;
-  std::set<std::pair<std::string, std::string>> known_pairs;
-  for (const CallSummary& summary : subscriber.calls) {
-    std::vector<pb::Manifest> calls = {make_party_manifest(summary)};
-    if (list_matching_parties(calls[0], subscriber.number).empty() &&
-        known_pairs.emplace(summary.from_number, summary.to_number).second) {
-      CO_ASSIGN_OR_RETURN(calls, co_await index.find_calls(summary.id));
-    }
-    for (const pb::Manifest& call : calls) forms.merge(list_matching_parties(call, subscriber.number));
-  }
-  co_return list_distinct_numbers(forms);
-}
-
-Task<Status> read_subscriber_calls(ApiBackend& backend, SubscriberCalls& subscriber) {
-  const Timestamp deadline = backend.node.loop.get_monotonic_time() + kPlanTimeout;
-  SearchPage page;
-  do {
-    CO_ASSIGN_OR_RETURN(page,
-                        co_await find_subscriber_calls(backend.index, subscriber.number, {0, kMaxTimestamp},
-                                                       page.next_page_token, kSearchPageSize));
-    std::ranges::move(page.calls, std::back_inserter(subscriber.calls));
-    subscriber.is_truncated = !page.next_page_token.empty();
-  } while (subscriber.is_truncated && backend.node.loop.get_monotonic_time() < deadline);
-  if (subscriber.number.starts_with('+')) co_return absl::OkStatus();
-  CO_ASSIGN_OR_RETURN(subscriber.candidates, co_await list_candidates(backend.index, subscriber));
-  co_return absl::OkStatus();
-}
-
-// Calls `handler` unless the request's number is ambiguous. A national number then has its country code, if
-// the calls show it. Without `needs_calls`, the calls of an international number are not read.
-ApiResult handle_subscriber(const ApiRequest& request, bool needs_calls,
-                            const std::function<ApiResult(const SubscriberCalls&)>& handler) {
-  SubscriberCalls subscriber;
-  ASSIGN_OR_RETURN(subscriber.number, parse_subscriber_number(request.http.get_parameter("number")));
-  if (!needs_calls && subscriber.number.starts_with('+')) return handler(subscriber);
-  RETURN_IF_ERROR(request.write_audit_entry("search", "number=" + subscriber.number));
-  RETURN_IF_ERROR(
-      request.backend.run_on_loop([&] { return read_subscriber_calls(request.backend, subscriber); }));
-  const std::vector<std::string>& candidates = subscriber.candidates;
-  if (candidates.size() > 1) {
-    const std::string message =
-        fmt::format("number {} is ambiguous; give one of these with its country code: {}", subscriber.number,
-                    fmt::join(candidates, ", "));
-    return make_json_response(
-        {{"error", "invalid_request"}, {"message", message}, {"candidates", candidates}}, 400);
-  }
-  if (!subscriber.number.starts_with('+') && subscriber.is_truncated)
+// Calls `handler` unless the calls of `number` show several subscribers.
+ApiResult handle_subscriber(const ApiRequest& request, const std::string& number,
+                            const std::function<ApiResult(const Subscriber&)>& handler) {
+  ApiBackend& backend = request.backend;
+  Subscriber subscriber{number, number, backend.node.loop.get_monotonic_time() + kPlanTimeout};
+  if (!is_national(number)) return handler(subscriber);
+  RETURN_IF_ERROR(request.write_audit_entry("search", "number=" + number));
+  const StatusOr<std::set<std::string>> forms = backend.run_on_loop(
+      [&] { return find_similar_numbers(backend.node.loop, backend.index, number, subscriber.deadline); });
+  if (absl::IsDeadlineExceeded(forms.status()))
     return absl::InvalidArgumentError(
         "the number has too many calls to check that it is unambiguous; give its country code");
-  if (!candidates.empty() && candidates[0].starts_with('+')) subscriber.number = candidates[0];
+  RETURN_IF_ERROR(forms.status());
+  const std::vector<std::string> candidates = list_distinct_numbers(*forms);
+  if (candidates.size() > 1) return refuse_ambiguous_number(number, candidates);
+  if (!candidates.empty() && candidates[0].starts_with('+')) subscriber.full_number = candidates[0];
   return handler(subscriber);
+}
+
+StatusOr<std::string> get_number(const ApiRequest& request) {
+  return parse_subscriber_number(request.http.get_parameter("number"));
+}
+
+std::string format_ids(const google::protobuf::RepeatedPtrField<std::string>& ids) {
+  const int count = std::min(ids.size(), kMaxPrintedIdCount);
+  return fmt::format("{}{}", fmt::join(ids.begin(), ids.begin() + count, " "),
+                     count < ids.size() ? fmt::format(" and {} more", ids.size() - count) : "");
 }
 
 std::string describe_progress(const Action& action, const pb::SubscriberProgress& progress) {
@@ -106,11 +82,17 @@ std::string describe_progress(const Action& action, const pb::SubscriberProgress
   if (!progress.merged_call_ids().empty())
     text += fmt::format("; spared, as each may include another call and needs --include-other-call: {}",
                         fmt::join(progress.merged_call_ids(), " "));
+  if (!progress.uncertain_call_ids().empty())
+    text += "; spared, as each may be of another subscriber and must be deleted by its id: " +
+            format_ids(progress.uncertain_call_ids());
+  if (progress.unlisted_count() > 0)
+    text += fmt::format("; {} calls that were not listed are spared", progress.unlisted_count());
   if (progress.unsealed_count() > 0)
     text += fmt::format("; {} will be {} once they are sealed", progress.unsealed_count(), verb);
   if (!progress.lagging_nodes().empty())
-    text += fmt::format("; unpublished calls of {} will be erased too",
-                        fmt::join(progress.lagging_nodes(), ", "));
+    text += fmt::format(
+        "; unpublished calls of {} {}", fmt::join(progress.lagging_nodes(), ", "),
+        action.is_limited_to_plan() ? "were not listed, and will be spared" : "will be erased too");
   if (action.kind() == Action::HOLD) text += "; the number's future calls will be kept";
   if (!progress.error().empty()) text += "; retrying after an error: " + progress.error();
   return text;
@@ -118,7 +100,10 @@ std::string describe_progress(const Action& action, const pb::SubscriberProgress
 
 Task<StatusOr<Json>> describe_action(Catalog& catalog, Action action) {
   CO_ASSIGN_OR_RETURN(const pb::SubscriberProgress progress, co_await read_progress(catalog, action));
-  const char* state = action.is_finished()            ? "finished"
+  // A release stays open for a further pass, which normally finds nothing to do.
+  const bool is_finished =
+      action.is_finished() || (action.kind() == Action::RELEASE && progress.has_full_pass());
+  const char* state = is_finished                     ? "finished"
                       : !progress.has_full_pass()     ? "running"
                       : action.kind() == Action::HOLD ? "holding"
                                                       : "waiting";
@@ -130,7 +115,8 @@ Task<StatusOr<Json>> describe_action(Catalog& catalog, Action action) {
       {"created_at", format_time(action.created_at())},
       {"state", state},
       {"done_count", progress.done_count()},
-      {"spared_count", progress.spared_count() + progress.merged_call_ids_size()},
+      {"spared_count", progress.spared_count() + progress.merged_call_ids_size() +
+                           progress.uncertain_call_ids_size() + progress.unlisted_count()},
       {"unsealed_count", progress.unsealed_count()},
       {"lagging_nodes", std::vector(progress.lagging_nodes().begin(), progress.lagging_nodes().end())},
       {"message", describe_progress(action, progress)}};
@@ -168,45 +154,95 @@ Json make_call_json(const CallSummary& call) {
           {"to", call.to_number}};
 }
 
-StatusOr<std::vector<Action>> list_holds(ApiBackend& backend) {
-  return backend.run_on_loop([&] { return read_holds(backend.index); });
+Json make_preview_json(const std::vector<CallSummary>& calls) {
+  Json items = Json::array();
+  for (const CallSummary& call : calls) items.emplace_back(make_call_json(call))["is_kept"] = call.is_kept;
+  return items;
 }
 
-}  // namespace
-
-ApiResult add_hold(const ApiRequest& request) {
-  return handle_subscriber(
-      request, /*needs_calls=*/false, [&](const SubscriberCalls& subscriber) -> ApiResult {
-        ASSIGN_OR_RETURN(const std::vector<Action> holds, list_holds(request.backend));
-        const auto hold = std::ranges::find(holds, subscriber.number, &Action::number);
-        return start_action(
-            request, hold != holds.end() ? *hold : make_action(request, Action::HOLD, subscriber.number),
-            "keep_number", "number=" + subscriber.number);
-      });
-}
-
-ApiResult release_hold(const ApiRequest& request) {
-  ASSIGN_OR_RETURN(const std::string number, parse_subscriber_number(request.http.get_parameter("number")));
-  ASSIGN_OR_RETURN(std::vector<Action> holds, list_holds(request.backend));
-  const bool has_exact_match = std::ranges::count(holds, number, &Action::number) > 0;
-  std::erase_if(holds, [&](const Action& hold) {
-    return has_exact_match ? hold.number() != number
-                           : !matches_number(number, normalize_number(hold.number()));
+// Calls `handler` with the full number and its preview, unless `number` is ambiguous.
+ApiResult handle_preview(const ApiRequest& request, const std::string& number, bool includes_kept,
+                         const std::function<ApiResult(const std::string&, const ErasurePreview&)>& handler) {
+  return handle_subscriber(request, number, [&](const Subscriber& subscriber) -> ApiResult {
+    // A local form has too few digits to name the only subscriber who has calls so far.
+    if (!is_whole_form(number, subscriber.full_number))
+      return refuse_ambiguous_number(number, {subscriber.full_number});
+    ApiBackend& backend = request.backend;
+    ASSIGN_OR_RETURN(const ErasurePreview preview, backend.run_on_loop([&] {
+      return preview_erasure(backend.node.loop, backend.index, subscriber.full_number, includes_kept,
+                             subscriber.deadline);
+    }));
+    return handler(subscriber.full_number, preview);
   });
-  if (holds.empty()) return absl::NotFoundError(fmt::format("number {} has no hold", number));
-  if (!has_exact_match && holds.size() > 1) {
-    std::vector<std::string> numbers;
-    std::ranges::transform(holds, std::back_inserter(numbers), &Action::number);
-    return absl::InvalidArgumentError(
-        fmt::format("number {} is ambiguous; give one of {}", number, fmt::join(numbers, ", ")));
-  }
-  // Concurrent requests can have added one number twice.
+}
+
+// `holds` have one number. Concurrent requests can have added it twice.
+ApiResult release_holds(const ApiRequest& request, std::vector<Action> holds) {
   ApiResult result;
   for (Action& hold : holds) {
     hold.set_kind(Action::RELEASE);
     ASSIGN_OR_RETURN(result, start_action(request, hold, "release_number", "number=" + hold.number()));
   }
   return result;
+}
+
+// Stores `plan` and then starts `action`.
+ApiResult start_planned_erasure(const ApiRequest& request, const Action& action, pb::ErasurePlan plan) {
+  ApiBackend& backend = request.backend;
+  if (!action.is_limited_to_plan()) plan.clear_call_ids();
+  RETURN_IF_ERROR(
+      to_unavailable(backend.run_on_loop([&] { return write_plan(backend.index, action.id(), plan); })));
+  return start_action(request, action, "delete_number",
+                      fmt::format("erasure={} include_kept={}", action.id(), action.includes_kept()));
+}
+
+StatusOr<std::vector<Action>> list_holds(ApiBackend& backend) {
+  return backend.run_on_loop([&] { return read_holds(backend.index); });
+}
+
+}  // namespace
+
+ApiResult handle_unambiguous_number(const ApiRequest& request, const std::string& number,
+                                    const std::function<ApiResult()>& handler) {
+  return handle_subscriber(request, number, [&](const Subscriber& /*subscriber*/) { return handler(); });
+}
+
+// A number without a country code is held as it is, because the subscriber may have no call yet.
+ApiResult add_hold(const ApiRequest& request) {
+  ASSIGN_OR_RETURN(const std::string number, get_number(request));
+  return handle_unambiguous_number(request, number, [&]() -> ApiResult {
+    ASSIGN_OR_RETURN(const std::vector<Action> holds, list_holds(request.backend));
+    const auto hold = std::ranges::find(holds, number, &Action::number);
+    return start_action(request, hold != holds.end() ? *hold : make_action(request, Action::HOLD, number),
+                        "keep_number", "number=" + number);
+  });
+}
+
+ApiResult release_hold(const ApiRequest& request) {
+  ASSIGN_OR_RETURN(const std::string number, get_number(request));
+  ASSIGN_OR_RETURN(std::vector<Action> holds, list_holds(request.backend));
+  std::set<std::string> numbers;
+  for (const Action& hold : holds) {
+    if (compare_subscribers(number, hold.number()) != SubscriberMatch::kDifferent)
+      numbers.insert(hold.number());
+  }
+  if (numbers.empty()) return absl::NotFoundError(fmt::format("number {} has no hold", number));
+  const std::string held = numbers.contains(number) ? number : *numbers.begin();
+  std::erase_if(holds, [&](const Action& hold) { return hold.number() != held; });
+  if (held == number) return release_holds(request, holds);
+  const Status refusal = absl::InvalidArgumentError(
+      fmt::format("number {} is ambiguous; give the hold's number as it is listed: {}", number,
+                  fmt::join(numbers, ", ")));
+  if (numbers.size() > 1 || compare_subscribers(number, held) < SubscriberMatch::kForm) return refusal;
+  // The form without a country code must not have the calls of another subscriber.
+  const bool is_international = number.starts_with('+');
+  return handle_subscriber(
+      request, is_international ? held : number, [&](const Subscriber& subscriber) -> ApiResult {
+        if (compare_subscribers(subscriber.full_number, is_international ? number : held) ==
+            SubscriberMatch::kDifferent)
+          return refusal;
+        return release_holds(request, holds);
+      });
 }
 
 ApiResult list_holds_and_kept_calls(const ApiRequest& request) {
@@ -236,32 +272,49 @@ ApiResult list_holds_and_kept_calls(const ApiRequest& request) {
 
 ApiResult plan_erasure(const ApiRequest& request) {
   ASSIGN_OR_RETURN(const bool includes_kept, request.http.get_flag("include_kept"));
-  return handle_subscriber(
-      request, /*needs_calls=*/true, [&](const SubscriberCalls& subscriber) -> ApiResult {
-        ASSIGN_OR_RETURN(const std::vector<Action> holds, list_holds(request.backend));
-        Json body = {{"number", subscriber.number},
-                     {"calls", Json::array()},
-                     {"spared_calls", Json::array()},
-                     {"is_truncated", subscriber.is_truncated}};
-        for (const CallSummary& call : subscriber.calls) {
-          const bool is_spared =
-              !includes_kept && (call.is_kept || find_hold(holds, make_party_manifest(call)));
-          body[is_spared ? "spared_calls" : "calls"].push_back(make_call_json(call));
-        }
-        return make_json_response(body);
+  ASSIGN_OR_RETURN(const std::string number, get_number(request));
+  if (!is_national(number)) RETURN_IF_ERROR(request.write_audit_entry("search", "number=" + number));
+  return handle_preview(
+      request, number, includes_kept,
+      [&](const std::string& full_number, const ErasurePreview& preview) -> ApiResult {
+        ApiBackend& backend = request.backend;
+        ASSIGN_OR_RETURN(const std::string plan_id, backend.run_on_loop([&] {
+          return write_preview_plan(backend.node, backend.index, full_number, includes_kept,
+                                    preview.make_plan());
+        }));
+        return make_json_response({{"number", full_number},
+                                   {"plan", plan_id},
+                                   {"calls", make_preview_json(preview.calls)},
+                                   {"spared_calls", make_preview_json(preview.spared_calls)},
+                                   {"uncertain_calls", make_preview_json(preview.uncertain_calls)},
+                                   {"is_truncated", preview.is_truncated}});
       });
 }
 
 ApiResult start_erasure(const ApiRequest& request) {
+  ApiBackend& backend = request.backend;
   ASSIGN_OR_RETURN(const bool includes_kept, request.http.get_flag("include_kept"));
   ASSIGN_OR_RETURN(const bool includes_other_call, request.http.get_flag("include_other_call"));
-  return handle_subscriber(request, /*needs_calls=*/false, [&](const SubscriberCalls& subscriber) {
-    Action action = make_action(request, Action::ERASURE, subscriber.number);
-    action.set_includes_kept(includes_kept);
-    action.set_includes_other_call(includes_other_call);
-    return start_action(request, action, "delete_number",
-                        fmt::format("erasure={} include_kept={}", action.id(), includes_kept));
-  });
+  ASSIGN_OR_RETURN(const bool includes_unlisted, request.http.get_flag("include_unlisted"));
+  const bool has_plan = request.http.parameters.contains("plan");
+  // A plan is found only with the number that its preview has returned.
+  ASSIGN_OR_RETURN(const std::string number,
+                   has_plan ? request.http.get_parameter("number") : get_number(request));
+  Action action = make_action(request, Action::ERASURE, number);
+  action.set_includes_kept(includes_kept);
+  action.set_includes_other_call(includes_other_call);
+  action.set_is_limited_to_plan(has_plan && !includes_unlisted);
+  if (has_plan) {
+    ASSIGN_OR_RETURN(pb::ErasurePlan plan, backend.run_on_loop([&] {
+      return read_preview_plan(backend.index, request.http.get_parameter("plan"), number, includes_kept);
+    }));
+    return start_planned_erasure(request, action, std::move(plan));
+  }
+  return handle_preview(request, number, includes_kept,
+                        [&](const std::string& full_number, const ErasurePreview& preview) {
+                          action.set_number(full_number);
+                          return start_planned_erasure(request, action, preview.make_plan());
+                        });
 }
 
 ApiResult get_action(const ApiRequest& request) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "index/index_client.h"
 #include "proto/subscribers.pb.h"
 
@@ -17,7 +19,19 @@ Task<Status> write_progress(NodeContext& context, Catalog& catalog, std::string 
 // Returns no progress if the work on the present kind of `action` has not begun.
 Task<StatusOr<pb::SubscriberProgress>> read_progress(Catalog& catalog, pb::SubscriberAction action);
 
-// Returns the first of `holds` whose number is a party of `call`, or null.
-const pb::SubscriberAction* find_hold(std::span<const pb::SubscriberAction> holds, const pb::Manifest& call);
+// Stores the plan of a preview for an hour, and returns its id.
+Task<StatusOr<std::string>> write_preview_plan(NodeContext& context, Catalog& catalog, std::string number,
+                                               bool includes_kept, pb::ErasurePlan plan);
+// Returns InvalidArgument unless `id` is of a recent preview with `number` and `includes_kept`.
+Task<StatusOr<pb::ErasurePlan>> read_preview_plan(Catalog& catalog, std::string id, std::string number,
+                                                  bool includes_kept);
+// Of two plans of the erasure `id`, that with more spared calls stays.
+Task<Status> write_plan(Catalog& catalog, std::string id, pb::ErasurePlan plan);
+// Returns an empty plan if the erasure `id` has none.
+Task<StatusOr<pb::ErasurePlan>> read_plan(Catalog& catalog, std::string id);
+
+// Returns the first of `holds` whose number may be one of `parties`, or null.
+const pb::SubscriberAction* find_hold(std::span<const pb::SubscriberAction> holds,
+                                      const std::set<std::string>& parties);
 
 }  // namespace callcap

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "api/subscriber_store.h"
+#include "api/hold_reader.h"
+#include "api/subscriber_verifier.h"
 #include "store/store_client.h"
 
 namespace callcap {
@@ -13,33 +14,47 @@ class SubscriberWorker {
       : context_(context), index_(index), store_(store), action_(std::move(action)) {}
 
   // Handles the calls that the index has now, saves the progress, and finishes the action if nothing can
-  // follow.
-  Task<> run_pass();
+  // follow. The caller repeats it after `interval`.
+  Task<> run_pass(Duration interval);
 
  private:
-  enum class Outcome : uint8_t { kDone, kSpared, kMerged, kUnsealed, kIrrelevant };
+  enum class Outcome : uint8_t { kDone, kSpared, kUncertain, kUnlisted, kMerged, kUnsealed, kIrrelevant };
+  // The manifest ids of a pb::ErasurePlan by their legs, with the outcome for each.
+  using PlannedCalls = std::multimap<LegId, std::pair<std::string, Outcome>>;
 
-  Task<Status> handle_calls();
+  Task<Status> handle_calls(Duration interval);
   Task<Status> handle_page(const std::vector<CallSummary>& calls, pb::SubscriberProgress& pass);
   Task<StatusOr<Outcome>> handle_call(std::string id);
   Task<StatusOr<Outcome>> hold_call(pb::Manifest call);
   Task<StatusOr<Outcome>> release_call(pb::Manifest call);
   Task<StatusOr<Outcome>> erase_call(pb::Manifest call);
+  // Keeps or releases `call`, and reverses that if the holds have changed meanwhile. Returns whether it is
+  // held.
+  Task<StatusOr<bool>> write_hold_state(pb::Manifest call, bool is_held);
+  Task<Status> load_plan();
+  // Returns kDone if the plan lists `call` for erasure, and kUnlisted if it does not have it.
+  Task<StatusOr<Outcome>> find_planned_outcome(const pb::Manifest& call);
   Task<StatusOr<std::vector<std::string>>> list_lagging_nodes();
+  // Returns Cancelled if the stored action has changed.
+  Task<Status> check_action();
   Task<Status> save_progress();
 
   NodeContext& context_;
   IndexClient& index_;
   StoreClient& store_;
   const pb::SubscriberAction action_;
-  std::vector<pb::SubscriberAction> holds_;  // As of the present page.
+  HoldReader hold_reader_{context_.loop, index_};
   std::optional<pb::SubscriberProgress> progress_;
   std::string saved_progress_;
-  // The calls that a pass need not read again. For a hold, the passes between two full ones omit the older
-  // calls.
+  // These three are of the present pass of an erasure.
+  std::optional<SubscriberVerifier> verifier_;
+  pb::ErasurePlan plan_;
+  PlannedCalls planned_calls_;
+  // The calls that a pass need not read again while they are kept. For a hold, the passes between two full
+  // ones omit the older calls.
   std::set<std::string> held_ids_;
   Timestamp recent_start_ = 0;
-  Timestamp full_pass_time_ = 0;
+  Timestamp next_full_pass_time_ = 0;
   bool has_erased_audit_text_ = false;
 };
 

@@ -12,7 +12,7 @@ namespace callcap {
 // A fact from a call's SIP. It reaches every node of the call if a rule may match it.
 struct RecordingSelector {
   enum class Kind : uint8_t {
-    kNumber,      // `value` is normalized.
+    kNumber,      // `value` is normalized. `key` is 1 if it is known to have its country code.
     kPeer,        // `value` is IpAddress::bytes.
     kHeader,      // `key` is a result of make_header_key.
     kCommand,     // A pause or resume. `key` is that of its header or digits, and `value` identifies its

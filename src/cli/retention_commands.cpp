@@ -40,6 +40,9 @@ StatusOr<int> follow_action(const ApiClient& client, StatusOr<ApiResponse> respo
     const bool awaits_nodes = action.at("state") == "waiting" && action.at("unsealed_count") == 0;
     return action.at("state") == "running" || (awaits_nodes && Clock::now() < running_time + kMaxLaggingTime);
   };
+  // A finished action has no number.
+  if (!prints_json) fmt::print("Number: {}\n", get_text(action, "number"));
+  std::fflush(stdout);
   std::string message;
   for (Clock::time_point answer_time = Clock::now(); is_running();) {
     if (std::exchange(message, get_text(action, "message")) != message) fmt::print(stderr, "{}\n", message);
@@ -59,10 +62,11 @@ StatusOr<int> follow_action(const ApiClient& client, StatusOr<ApiResponse> respo
 
 void print_calls(const char* title, const Json& calls, std::FILE* output) {
   if (calls.empty()) return;
-  TextTable table({"ID", "START", "FROM", "TO"});
-  for (const Json& call : calls)
-    table.add_row(
-        {get_text(call, "id"), get_text(call, "start"), get_text(call, "from"), get_text(call, "to")});
+  TextTable table({"ID", "START", "FROM", "TO", ""});
+  for (const Json& call : calls) {
+    table.add_row({get_text(call, "id"), get_text(call, "start"), get_text(call, "from"),
+                   get_text(call, "to"), call.value("is_kept", false) ? "kept" : ""});
+  }
   fmt::print(output, "{} ({}):\n{}\n", title, calls.size(), table.render_text());
 }
 
@@ -104,15 +108,19 @@ StatusOr<int> list_holds(const ApiClient& client, bool prints_json) {
 
 StatusOr<int> erase_number(const ApiClient& client, const RetentionOptions& options) {
   std::string number = options.number;
+  std::string plan_id;
   const std::string includes_kept = fmt::to_string(options.includes_kept);
   const std::string plan_target =
       make_request_target({"v1", "erasures"}, {{"number", number}, {"include_kept", includes_kept}});
   const auto print_plan = [&](const Json& plan) {
     number = plan.at("number");
+    plan_id = plan.at("plan");
     if (options.prints_json && !options.is_confirmed) return print_json(plan);
     std::FILE* output = options.prints_json ? stderr : stdout;
     print_calls("Calls to erase", plan.at("calls"), output);
     print_calls("Kept calls, which are spared", plan.at("spared_calls"), output);
+    print_calls("Calls that may be of another subscriber, and are spared", plan.at("uncertain_calls"),
+                output);
     if (plan.at("is_truncated"))
       fmt::print(output, "The number also has older calls, which are not listed.\n");
     std::fflush(output);
@@ -121,8 +129,11 @@ StatusOr<int> erase_number(const ApiClient& client, const RetentionOptions& opti
           handle_response(client.send_request("GET", plan_target), print_plan, kUsageExitCode);
       result.value_or(1) != 0)
     return result;
+  // --yes precedes the list, so it also covers the calls that no sniffer has published yet.
   const std::string target = make_request_target(
       {"v1", "erasures"}, {{"number", number},
+                           {"plan", plan_id},
+                           {"include_unlisted", "true"},
                            {"include_kept", includes_kept},
                            {"include_other_call", fmt::to_string(options.includes_other_call)}});
   if (options.is_confirmed)

@@ -1,15 +1,16 @@
 #include "index/number_query.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 #include <regex>
 
 #include "base/ip_prefix.h"
 #include "base/number_matching.h"
 #include "base/percent_encoding.h"
+#include "base/subscriber_identity.h"
 
 namespace callcap {
 namespace {
@@ -55,20 +56,6 @@ std::vector<std::string_view> list_digit_groups(std::string_view text) {
   return groups;
 }
 
-// Returns the international `number` without a trunk prefix "0" after its country code (ITU-T E.164).
-std::string remove_trunk_prefix(std::string number) {
-  static const std::regex kTwoDigitCode("2[07]|3[0-469]|4[013-9]|5[1-8]|6[0-6]|8[1246]|9[0-58]");
-  // In Italy and these other countries, the zero is part of the number.
-  constexpr std::array kCodesWithZero = {"39", "225", "229", "241", "242", "378", "379"};
-  const size_t start = number.starts_with("00") ? 2 : 0;
-  const std::string code =
-      number.substr(start, std::regex_match(number.substr(start, 2), kTwoDigitCode) ? 2 : 3);
-  const size_t end = start + code.size();
-  if (number[end] == '0' && code[0] != '1' && code[0] != '7' && std::ranges::count(kCodesWithZero, code) == 0)
-    number.erase(end, 1);
-  return number;
-}
-
 // A feature code, such as "*97" or "*21*5550100#", has stars. In "*0134", the star is probably a wildcard.
 bool has_inner_wildcard(const std::string& text) {
   static const std::regex kPattern(R"([^*#].*\*.+|\*(\d|\d{4,6})\*?)");
@@ -87,7 +74,9 @@ StatusOr<NumberQuery> parse_number_query(std::string_view text) {
   if (parse_ip_prefix(text.substr(0, text.size() - text.ends_with('*'))).ok())
     return refuse("is an IP address: search for it as a peer");
   text = remove_label(text);
-  const std::string user(text.substr(0, text.rfind('@')));
+  // The letter of this escape would start a word.
+  const std::string user =
+      absl::StrReplaceAll(std::string(text.substr(0, text.rfind('@'))), {{"%2B", "+"}, {"%2b", "+"}});
   if (has_inner_wildcard(user)) {
     return refuse(
         "has a * before its end. Omit it: 7 or more digits match the end of a number, and 8123 matches "

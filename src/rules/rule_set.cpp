@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "base/number_matching.h"
+#include "base/subscriber_identity.h"
 
 namespace callcap {
 namespace {
@@ -17,6 +18,12 @@ uint64_t make_rule_key(const pb::Rule& rule) {
   if (rule.has_peer()) return make_peer_key(get_peer(rule));
   return rule.has_header() ? make_header_key(rule.header())
                            : make_number_key(normalize_number(rule.number()));
+}
+
+// A party that may be the subscriber counts, because a stored payload cannot be taken back.
+bool matches_number(const pb::Rule& rule, const RecordingSelector& selector) {
+  const std::string party = (selector.key != 0 ? "+" : "") + selector.value;
+  return compare_subscribers(make_subscriber_number(rule.number()), party) != SubscriberMatch::kDifferent;
 }
 
 bool is_pausable(const pb::Rule& rule) { return !rule.pause_header().empty() || !rule.pause_dtmf().empty(); }
@@ -37,11 +44,6 @@ void sort_and_deduplicate(auto& values) {
 }
 
 }  // namespace
-
-bool matches_number(std::string_view rule_number, std::string_view number) {
-  const bool is_international = rule_number.starts_with('+');
-  return is_same_number(rule_number.substr(is_international), is_international, number);
-}
 
 uint64_t make_header_key(std::string_view header) {
   const size_t separator = header.find('=');
@@ -99,7 +101,7 @@ std::vector<const pb::Rule*> RuleSet::find_rules(const RecordingSelector& select
     if (entry == rules_.end()) continue;
     for (const pb::Rule& rule : entry->second) {
       if (TimeRange{rule.created_at(), get_removal_time(rule)}.contains(selector.time) &&
-          (!rule.has_number() || matches_number(rule.number(), selector.value)))
+          (!rule.has_number() || matches_number(rule, selector)))
         matches.push_back(&rule);
     }
   }

@@ -27,8 +27,6 @@ inline constexpr char kAnyFinding[] = "any";
 inline Timestamp get_removal_time(const pb::Rule& rule) {
   return rule.removed_at() == 0 ? kMaxTimestamp : rule.removed_at();
 }
-// True if the normalized `number` is a form of `rule_number`, which is as in pb::Rule.
-bool matches_number(std::string_view rule_number, std::string_view number);
 // `header` is "NAME=VALUE".
 uint64_t make_header_key(std::string_view header);
 

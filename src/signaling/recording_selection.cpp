@@ -1,6 +1,7 @@
 #include "signaling/recording_selection.h"
 
 #include "base/number_matching.h"
+#include "base/subscriber_identity.h"
 #include "protocol/dtmf.h"
 #include "protocol/text.h"
 #include "signaling/call_identity.h"
@@ -69,8 +70,10 @@ void visit_header_keys(const SipMessage& message, const auto& visitor) {
 
 void select_by_invite(const SelectorFilter& filter, const Leg& leg, const SipEvent& event,
                       const auto& add_selector) {
-  const auto add_number = [&](std::string_view number) {
-    add_selector({Kind::kNumber, normalize_number(remove_number_suffix(number))});
+  const auto add_number = [&](std::string_view party) {
+    const std::string number = make_subscriber_number(remove_number_suffix(party));
+    const bool is_international = number.starts_with('+');
+    add_selector({Kind::kNumber, number.substr(is_international), is_international});
   };
   for (const std::string_view party : {event.message.from, event.message.to}) add_number(get_sip_user(party));
   std::ranges::for_each(leg.other_from_numbers, add_number);

@@ -289,6 +289,22 @@ def test_export_retries_a_request_and_lists_the_missing_calls(sealed_cluster, br
         assert archive.getnames() == [f"{failing_id}.pcapng"]
 
 
+def test_retry_of_an_export_obeys_the_present_privacy_choices(sealed_cluster, browser, url, tmp_path):
+    browser.sign_in(f"{url}/#/search?peer={SPLIT_PEER}", sealed_cluster.token)
+    browser.wait_for_element(".calls")
+    replace_fetch(browser, "/pcapng", """(response) =>
+        window.isRepaired ? (window.dumpUrl = response.url, response) : Promise.reject()""")
+    browser.wait_for_element("button", "Download as one archive").click()
+    retry_button = browser.wait_for_element("button", "Retry the missing calls")
+    browser.execute_script("window.isRepaired = true")
+    for name in "peer_only", "no_payload":
+        browser.wait_for_element(f"[name={name}]").click()
+    retry_button.click()
+    with tarfile.open(wait_for_file(browser, tmp_path, "calls-retried.tar")) as archive:
+        assert b"gw1" not in archive.extractfile(archive.getnames()[0]).read()
+    assert f"no_payload=true&peer={SPLIT_PEER}" in browser.execute_script("return dumpUrl")
+
+
 def test_later_play_wins(sealed_cluster, browser):
     open_sealed_call(sealed_cluster, browser, "call0")
     delay_responses(browser, "/wav?hop=1")

@@ -9,8 +9,8 @@ namespace callcap::testing {
 // Has the sealed calls "first" and "second", and a retention of 5 minutes.
 class KeptCallFixture : public NodeFixture {
  protected:
-  KeptCallFixture() {
-    start_cluster({.retention = 5 * kMinute});
+  explicit KeptCallFixture(Duration retention = 5 * kMinute) {
+    start_cluster({.retention = retention});
     for (const char* call_id : {"first", "second"}) send_call(call_id, 10 * kSecond);
     cluster->run_for(70 * kSecond);
   }

@@ -42,6 +42,14 @@ TEST_F(RuleSetTest, RuleThatRecordsLeastApplies) {
   EXPECT_FALSE(decide_recording().is_uncertain);
 }
 
+TEST_F(RuleSetTest, RuleSelectsNoInternationalNumberThatItsOwnEndsWith) {
+  rules.add_rule(make_rule("+13235550100", pb::Rule::HEADERS));
+  evidence.selectors = {{Kind::kNumber, "3235550100", /*key=*/1, kStart}};
+  EXPECT_EQ(decide_recording().recording, pb::Rule::ALL);
+  evidence.selectors[0].key = 0;
+  EXPECT_EQ(decide_recording().recording, pb::Rule::HEADERS);
+}
+
 TEST_F(RuleSetTest, RemovedRuleAppliesToTheCallsThatStartedBefore) {
   const pb::Rule rule = make_rule("+442079460000", pb::Rule::HEADERS);
   pb::Rule removal = rule;
