@@ -3,12 +3,12 @@
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
+#include "index/logged_catalog.h"
 #include "runtime/synchronization.h"
 
 namespace callcap {
 namespace {
 
-constexpr char kKeyPrefix[] = "audit/";
 constexpr Duration kAuditRetention = 400 * kDay;
 // Has one serialized AuditEntry per file, named by its nonce.
 constexpr char kDeferredDirectory[] = "audit";
@@ -18,7 +18,7 @@ constexpr int kMaxNonceCount = 256;
 
 // Later times sort first.
 std::string make_time_key(Timestamp time) {
-  return fmt::format("{}{:016x}", kKeyPrefix, kMaxTimestamp - time);
+  return fmt::format("{}{:016x}", kAuditKeyPrefix, kMaxTimestamp - time);
 }
 
 std::string make_entry_key(Timestamp time, uint64_t nonce) {
@@ -92,7 +92,7 @@ Task<StatusOr<AuditPage>> read_audit_page(Catalog& catalog, TimeRange range, std
                                           size_t page_size) {
   const std::string start_after = std::max(page_token, make_time_key(range.end - 1));
   CO_ASSIGN_OR_RETURN(const auto stored_entries,
-                      co_await catalog.scan_entries(kKeyPrefix, start_after, page_size));
+                      co_await catalog.scan_entries(kAuditKeyPrefix, start_after, page_size));
   AuditPage page;
   for (const CatalogEntry& stored : stored_entries) {
     pb::AuditEntry entry;
@@ -109,7 +109,7 @@ Task<Status> rewrite_audit_subjects(EventLoop& loop, Catalog& catalog,
   constexpr size_t kPageSize = 2000;
   for (std::string cursor;;) {
     CO_ASSIGN_OR_RETURN(std::vector<CatalogEntry> entries,
-                        co_await catalog.scan_entries(kKeyPrefix, cursor, kPageSize));
+                        co_await catalog.scan_entries(kAuditKeyPrefix, cursor, kPageSize));
     if (entries.empty()) co_return absl::OkStatus();
     cursor = entries.back().key;
     co_await run_in_worker(loop, WorkerPool::kQuery, [&] {

@@ -5,7 +5,7 @@
 #include "api/http_message.h"
 #include "cluster/deleted_blocks.h"
 #include "index/call_keeper.h"
-#include "index/change_marker.h"
+#include "index/logged_catalog.h"
 #include "index/tombstone_check.h"
 #include "records/conversions.h"
 #include "runtime/synchronization.h"
@@ -23,8 +23,6 @@ constexpr Duration kDeletionTimeout = kMinute;
 // How far the clock of a replica may lag that of a node that keeps a call.
 constexpr Duration kMaxReplicaClockLag = 10 * kSecond;
 constexpr char kNewlyKeptPrefix[] = "newly-kept/";
-constexpr char kReleasePrefix[] = "released/";
-constexpr char kReleaseMarkerName[] = "released";
 // A release has written its records within this time of its entry, or has failed.
 constexpr Duration kReleaseTimeout = 15 * kSecond;
 // That of the intents of release 0.4.0, whose deletions have no deadline.
@@ -112,7 +110,7 @@ Task<Status> check_call_is_unkept(IndexClient& index, HoldReader& holds, std::st
 
 // A released call has an entry under the time at which it is due. The value is its manifest id.
 std::string make_release_key(Timestamp due_time, std::string_view id) {
-  return fmt::format("{}{:016x}/{}", kReleasePrefix, due_time, id);
+  return fmt::format("{}{:016x}/{}", kReleasedCallKeyPrefix, due_time, id);
 }
 
 Task<Status> schedule_expiry(NodeContext& context, Catalog& catalog, const pb::Manifest& call,
@@ -189,7 +187,6 @@ Task<StatusOr<SearchPage>> find_kept_calls(IndexClient& index, std::string page_
 
 Task<Status> release_kept_call(NodeContext& context, IndexClient& index, pb::Manifest manifest,
                                pb::KeepRecord::Reason reason) {
-  CO_RETURN_IF_ERROR(co_await write_change_marker(context.loop, index, kReleaseMarkerName, 1));
   const Timestamp start = context.clock.get_time();
   CO_RETURN_IF_ERROR(co_await schedule_expiry(context, index, manifest, kReleaseTimeout));
   std::vector<pb::Record> records;
@@ -208,8 +205,6 @@ Task<Status> release_kept_call(NodeContext& context, IndexClient& index, pb::Man
 }
 
 Task<Status> ReleasedCallExpiry::delete_expired_calls() {
-  CO_ASSIGN_OR_RETURN(const Timestamp change_time, co_await read_change_marker(index_, kReleaseMarkerName));
-  if (change_time == 0) co_return absl::OkStatus();
   const Timestamp now = context_.clock.get_time();
   if (now >= reset_time_ + kHour) {
     reset_time_ = now;
@@ -217,7 +212,7 @@ Task<Status> ReleasedCallExpiry::delete_expired_calls() {
   }
   while (true) {
     CO_ASSIGN_OR_RETURN(const auto entries,
-                        co_await index_.scan_entries(kReleasePrefix, cursor_, kIntentPageSize));
+                        co_await index_.scan_entries(kReleasedCallKeyPrefix, cursor_, kIntentPageSize));
     std::vector<Task<Status>> tasks;
     for (const CatalogEntry& entry : entries) {
       if (entry.key < make_release_key(now, "")) tasks.push_back(process_entry(entry));

@@ -189,7 +189,6 @@ ApiResult release_holds(const ApiRequest& request, std::vector<Action> holds) {
 // Stores `plan` and then starts `action`.
 ApiResult start_planned_erasure(const ApiRequest& request, const Action& action, pb::ErasurePlan plan) {
   ApiBackend& backend = request.backend;
-  if (!action.is_limited_to_plan()) plan.clear_call_ids();
   RETURN_IF_ERROR(
       to_unavailable(backend.run_on_loop([&] { return write_plan(backend.index, action.id(), plan); })));
   return start_action(request, action, "delete_number",

@@ -6,14 +6,12 @@
 #include "cluster/catalog_messages.h"
 #include "cluster/credentials.h"
 #include "index/change_marker.h"
+#include "index/logged_catalog.h"
 
 namespace callcap {
 namespace {
 
-constexpr char kActionPrefix[] = "subscriber/";
 constexpr char kProgressPrefix[] = "subscriber-progress/";
-constexpr char kPlanPrefix[] = "subscriber-plan/";
-constexpr char kMarkerName[] = "subscriber";
 constexpr Duration kFinishedActionRetention = 30 * kDay;
 constexpr Duration kPreviewRetention = kHour;
 
@@ -26,9 +24,9 @@ std::string make_preview_key(std::string_view id, std::string_view number, bool 
 
 Task<Status> write_action(NodeContext& context, Catalog& catalog, pb::SubscriberAction action) {
   const Timestamp now = context.clock.get_time();
-  CO_RETURN_IF_ERROR(co_await write_change_marker(context.loop, catalog, kMarkerName, now));
+  CO_RETURN_IF_ERROR(co_await write_change_marker(context.loop, catalog, kActionMarkerName, now));
   CO_RETURN_IF_ERROR(co_await catalog.put_entry(
-      {.key = kActionPrefix + action.id(),
+      {.key = kActionKeyPrefix + action.id(),
        .version = action.is_finished()                             ? 3U
                   : action.kind() == pb::SubscriberAction::RELEASE ? 2U
                                                                    : 1U,
@@ -36,22 +34,22 @@ Task<Status> write_action(NodeContext& context, Catalog& catalog, pb::Subscriber
        .expires_at = action.is_finished() ? now + kFinishedActionRetention : kMaxTimestamp,
        .erases_earlier_values = action.is_finished()}));
   if (!action.is_finished() || action.kind() != pb::SubscriberAction::ERASURE) co_return absl::OkStatus();
-  co_return co_await catalog.put_entry({.key = kPlanPrefix + action.id(),
+  co_return co_await catalog.put_entry({.key = kErasurePlanKeyPrefix + action.id(),
                                         .version = UINT32_MAX,
                                         .expires_at = now + kFinishedActionRetention,
                                         .erases_earlier_values = true});
 }
 
 Task<StatusOr<pb::SubscriberAction>> read_action(Catalog& catalog, std::string id) {
-  CO_ASSIGN_OR_RETURN(const CatalogEntry entry, co_await catalog.get_entry(kActionPrefix + id));
+  CO_ASSIGN_OR_RETURN(const CatalogEntry entry, co_await catalog.get_entry(kActionKeyPrefix + id));
   co_return parse_catalog_message<pb::SubscriberAction>(entry);
 }
 
 Task<StatusOr<std::vector<pb::SubscriberAction>>> read_open_actions(IndexClient& index) {
-  CO_ASSIGN_OR_RETURN(const Timestamp change_time, co_await read_change_marker(index, kMarkerName));
+  CO_ASSIGN_OR_RETURN(const Timestamp change_time, co_await read_change_marker(index, kActionMarkerName));
   if (change_time == 0) co_return std::vector<pb::SubscriberAction>();
   CO_ASSIGN_OR_RETURN(auto actions,
-                      co_await read_catalog_messages<pb::SubscriberAction>(index, kActionPrefix));
+                      co_await read_catalog_messages<pb::SubscriberAction>(index, kActionKeyPrefix));
   std::erase_if(actions, std::mem_fn(&pb::SubscriberAction::is_finished));
   // Release 0.5.0 took a number with the exit code 011 for a national one.
   for (pb::SubscriberAction& action : actions) action.set_number(make_subscriber_number(action.number()));
@@ -109,14 +107,14 @@ Task<StatusOr<pb::ErasurePlan>> read_preview_plan(Catalog& catalog, std::string 
 
 Task<Status> write_plan(Catalog& catalog, std::string id, pb::ErasurePlan plan) {
   const uint64_t spared_count = plan.kept_call_ids_size() + plan.uncertain_call_ids_size();
-  return catalog.put_entry({.key = kPlanPrefix + id,
+  return catalog.put_entry({.key = kErasurePlanKeyPrefix + id,
                             .version = 1 + spared_count,
                             .value = plan.SerializeAsString(),
                             .erases_earlier_values = true});
 }
 
 Task<StatusOr<pb::ErasurePlan>> read_plan(Catalog& catalog, std::string id) {
-  const StatusOr<CatalogEntry> entry = co_await catalog.get_entry(kPlanPrefix + id);
+  const StatusOr<CatalogEntry> entry = co_await catalog.get_entry(kErasurePlanKeyPrefix + id);
   if (!absl::IsNotFound(entry.status())) CO_RETURN_IF_ERROR(entry.status());
   co_return parse_catalog_message<pb::ErasurePlan>(entry.value_or(CatalogEntry()));
 }

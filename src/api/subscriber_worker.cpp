@@ -108,6 +108,13 @@ Task<Status> SubscriberWorker::load_plan() {
   co_return co_await check_action();
 }
 
+Task<Status> SubscriberWorker::check_planned_calls() {
+  for (const std::string& id : plan_.call_ids()) {
+    if (!done_ids_.contains(id)) CO_RETURN_IF_ERROR((co_await index_.find_calls(id)).status());
+  }
+  co_return absl::OkStatus();
+}
+
 Task<Status> SubscriberWorker::handle_calls(Duration interval) {
   const Timestamp now = context_.clock.get_time();
   const bool is_hold = action_.kind() == Action::HOLD;
@@ -136,8 +143,9 @@ Task<Status> SubscriberWorker::handle_calls(Duration interval) {
       if (call.state == pb::Manifest::NOT_YET_SEALED)
         recent_start = std::min(recent_start, call.start - kMinute);
     }
-    std::erase_if(page.calls,
-                  [this](const CallSummary& call) { return call.is_kept && held_ids_.contains(call.id); });
+    std::erase_if(page.calls, [&](const CallSummary& call) {
+      return is_hold && call.is_kept && done_ids_.contains(call.id);
+    });
     if (page.calls.empty()) continue;
     CO_RETURN_IF_ERROR(co_await check_action());
     // One call that fails must not hold up the others.
@@ -146,6 +154,7 @@ Task<Status> SubscriberWorker::handle_calls(Duration interval) {
   } while (!page.next_page_token.empty());
   CO_RETURN_IF_ERROR(status);
   const bool is_last = pass.unsealed_count() == 0 && lagging_nodes.empty();
+  if (is_erasure && is_last) CO_RETURN_IF_ERROR(co_await check_planned_calls());
   if (is_erasure && (is_last || !has_erased_audit_text_)) {
     CO_RETURN_IF_ERROR(co_await rewrite_audit_subjects(context_.loop, index_, [this](std::string_view text) {
       return erase_number(text, action_.number());
@@ -185,7 +194,7 @@ Task<Status> SubscriberWorker::handle_page(const std::vector<CallSummary>& calls
     if (outcome == Outcome::kUncertain) pass.add_uncertain_call_ids(calls[index].id);
     pass.set_unlisted_count(pass.unlisted_count() + (outcome == Outcome::kUnlisted));
     if (outcome != Outcome::kDone) continue;
-    if (action_.kind() == Action::HOLD && !held_ids_.insert(calls[index].id).second) continue;
+    if (!done_ids_.insert(calls[index].id).second) continue;
     progress_->set_done_count(progress_->done_count() + 1);
     if (action_.kind() == Action::ERASURE) erased_ids.push_back(calls[index].id);
   }

@@ -32,6 +32,8 @@ class SubscriberWorker {
   // held.
   Task<StatusOr<bool>> write_hold_state(pb::Manifest call, bool is_held);
   Task<Status> load_plan();
+  // Fails while a listed call is in rows that the index has lost, which a search omits and a restore returns.
+  Task<Status> check_planned_calls();
   // Returns kDone if the plan lists `call` for erasure, and kUnlisted if it does not have it.
   Task<StatusOr<Outcome>> find_planned_outcome(const pb::Manifest& call);
   Task<StatusOr<std::vector<std::string>>> list_lagging_nodes();
@@ -50,9 +52,9 @@ class SubscriberWorker {
   std::optional<SubscriberVerifier> verifier_;
   pb::ErasurePlan plan_;
   PlannedCalls planned_calls_;
-  // The calls that a pass need not read again while they are kept. For a hold, the passes between two full
-  // ones omit the older calls.
-  std::set<std::string> held_ids_;
+  // The calls that this worker has counted. A hold does not read them again while they are kept, and its
+  // passes between two full ones omit the older calls.
+  std::set<std::string> done_ids_;
   Timestamp recent_start_ = 0;
   Timestamp next_full_pass_time_ = 0;
   bool has_erased_audit_text_ = false;

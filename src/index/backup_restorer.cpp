@@ -5,6 +5,7 @@
 #include "cluster/shared_settings.h"
 #include "index/backup.h"
 #include "index/deletion_witness.h"
+#include "index/logged_catalog.h"
 #include "index/row_losses.h"
 #include "index/ticks.h"
 #include "manifest/call.h"
@@ -88,6 +89,11 @@ Task<Status> BackupRestorer::restore_file(std::string path) {
     empty_rows.push_back(make_row(make_loss_key(shard), ""));
   co_await write_rows(std::move(empty_rows));
   const Timestamp start_time = context_.clock.get_time();
+  // The replicas have forgotten the end of an old hold or rule, which the backup can have in force.
+  CO_RETURN_IF_ERROR(co_await rewrite_logged_rows([&](const pb::DeletionLogEntry& entry) {
+    std::optional<pb::Row> row = decrypt_catalog_row(entry, context_.hash_key);
+    return row && is_catalog_row_expired(*row, start_time) ? row : std::nullopt;
+  }));
   pb::BackupPart part;
   std::map<std::string, std::string> loss_rows;
   for (size_t shard = 0; shard < kShardCount; ++shard) loss_rows[make_loss_key(shard)];
@@ -101,7 +107,12 @@ Task<Status> BackupRestorer::restore_file(std::string path) {
     }
     co_await write_rows({part.rows().begin(), part.rows().end()});
   }
-  CO_RETURN_IF_ERROR(co_await rewrite_keep_records());
+  // The sealers then copy the restored blocks of the calls that were kept after the backup.
+  CO_RETURN_IF_ERROR(co_await rewrite_logged_rows([](const pb::DeletionLogEntry& entry) {
+    const bool is_keep =
+        get_table(entry.key()) == Table::kLegs && contains_fact(entry.values(), {pb::Record::kKeep});
+    return is_keep ? std::optional(make_row(entry.key(), entry.values())) : std::nullopt;
+  }));
   std::vector<pb::Row> restorations;
   for (size_t shard = 0; shard < kShardCount; ++shard) {
     Timestamp backup_time = part.complete_times(shard);
@@ -130,16 +141,14 @@ Task<Status> BackupRestorer::wait_for_deletion_log(std::string path, Timestamp b
   co_return status;
 }
 
-// The sealers then copy the restored blocks of the calls that were kept after the backup.
-Task<Status> BackupRestorer::rewrite_keep_records() {
+Task<Status> BackupRestorer::rewrite_logged_rows(RowSelector select_row) {
   pb::ReadDeletionLogRequest request;
   while (true) {
     CO_ASSIGN_OR_RETURN(const pb::DeletionLogPage page,
                         co_await read_deletion_log(context_, context_.name, request));
     std::vector<pb::Row> rows;
     for (const pb::DeletionLogEntry& entry : page.entries()) {
-      if (get_table(entry.key()) == Table::kLegs && contains_fact(entry.values(), {pb::Record::kKeep}))
-        rows.push_back(make_row(entry.key(), entry.values()));
+      if (std::optional<pb::Row> row = select_row(entry)) rows.push_back(*std::move(row));
     }
     co_await write_rows(std::move(rows));
     if (!page.has_more()) co_return absl::OkStatus();

@@ -21,7 +21,9 @@ class BackupRestorer {
   Task<Status> restore_files();
   Task<Status> restore_file(std::string path);
   Task<Status> wait_for_deletion_log(std::string path, Timestamp backup_time);
-  Task<Status> rewrite_keep_records();
+  using RowSelector = std::function<std::optional<pb::Row>(const pb::DeletionLogEntry&)>;
+  // Writes the rows that `select_row` returns for the entries of the deletion log.
+  Task<Status> rewrite_logged_rows(RowSelector select_row);
   // Retries until a quorum has `rows`.
   Task<> write_rows(std::vector<pb::Row> rows);
 

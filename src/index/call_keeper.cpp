@@ -79,7 +79,8 @@ Task<Status> write_keep_records(QuorumClient& quorum, const pb::Manifest& manife
     if (records.size() == 1) *keep.mutable_search_entry() = make_search_entry(manifest);
   }
   CO_RETURN_IF_ERROR((co_await quorum.write_rows(std::move(markers))).error);
-  co_return co_await quorum.write_records(std::move(records));
+  co_return co_await quorum.write_records(
+      std::move(records), reason == pb::KeepRecord::DIRECT ? LogQuorum::kRequired : LogQuorum::kOptional);
 }
 
 void CallKeeper::start_keeping(const LegId& leg, const LegId& root, bool is_primary) {

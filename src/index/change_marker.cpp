@@ -15,11 +15,19 @@ std::string make_marker_key(std::string_view name, int index) {
 
 }  // namespace
 
+std::vector<CatalogEntry> make_change_markers(std::string_view name, Timestamp time) {
+  std::vector<CatalogEntry> markers;
+  markers.reserve(kCopyCount);
+  for (int index = 0; index < kCopyCount; ++index)
+    markers.push_back({make_marker_key(name, index), static_cast<uint64_t>(time)});
+  return markers;
+}
+
 Task<Status> write_change_marker(EventLoop& loop, Catalog& catalog, std::string name, Timestamp time) {
   std::vector<Task<Status>> writes;
   writes.reserve(kCopyCount);
-  for (int index = 0; index < kCopyCount; ++index)
-    writes.push_back(catalog.put_entry({make_marker_key(name, index), static_cast<uint64_t>(time)}));
+  for (CatalogEntry& marker : make_change_markers(name, time))
+    writes.push_back(catalog.put_entry(std::move(marker)));
   const std::vector<Status> statuses = co_await wait_for_all(loop, std::move(writes));
   for (const Status& status : statuses) CO_RETURN_IF_ERROR(status);
   co_return absl::OkStatus();

@@ -7,6 +7,7 @@
 // no particular shard.
 namespace callcap {
 
+std::vector<CatalogEntry> make_change_markers(std::string_view name, Timestamp time);
 // Call it before the change.
 Task<Status> write_change_marker(EventLoop& loop, Catalog& catalog, std::string name, Timestamp time);
 // Returns 0 if there has never been a change.

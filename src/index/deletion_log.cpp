@@ -5,6 +5,7 @@
 
 #include "base/hash.h"
 #include "index/entry_signature.h"
+#include "index/logged_catalog.h"
 #include "proto/access.pb.h"
 
 namespace callcap {
@@ -28,6 +29,18 @@ std::vector<pb::DeletionLogEntry> normalize_entry(pb::DeletionLogEntry entry) {
   entries.clear();
   entries.push_back(std::move(entry));
   return entries;
+}
+
+// One entry in each batch, so that a damaged frame loses no other.
+std::vector<std::string> serialize_entries(std::span<const pb::DeletionLogEntry> entries,
+                                           std::set<uint64_t>& certificate_hashes) {
+  std::vector<std::string> batches;
+  for (const pb::DeletionLogEntry& entry : entries) {
+    pb::DeletionLogBatch batch;
+    omit_known_certificate(*batch.add_entries() = entry, certificate_hashes);
+    batches.push_back(batch.SerializeAsString());
+  }
+  return batches;
 }
 
 bool is_revocation(std::string_view value) {
@@ -59,6 +72,13 @@ std::vector<pb::DeletionLogEntry> make_log_entries(RowView row, Timestamp logged
     entry.set_values(std::move(values));
     entry.set_logged_at(logged_at);
   }
+  return entries;
+}
+
+std::vector<pb::DeletionLogEntry> make_row_log_entries(const pb::Row& row, uint64_t hash_key,
+                                                       Timestamp logged_at) {
+  std::vector<pb::DeletionLogEntry> entries = make_log_entries({row.key(), row.values()}, logged_at);
+  append_catalog_log_entries({row.key(), row.values()}, hash_key, logged_at, entries);
   return entries;
 }
 
@@ -98,23 +118,70 @@ Task<Status> DeletionLog::load_entries() {
     if (!absl::SimpleAtoi(name, &file_id) || (!files_.empty() && file_id <= files_.back().id)) continue;
     CO_ASSIGN_OR_RETURN(const std::vector<pb::DeletionLogEntry> entries, co_await read_entries(file_id));
     files_.push_back({.id = file_id, .start_number = end_number_, .end_number = end_number_});
-    for (const pb::DeletionLogEntry& entry : entries) register_entry(entry);
+    for (const pb::DeletionLogEntry& entry : entries) {
+      if (is_replaced(entry)) continue;
+      replace_earlier_versions(entry);
+      register_entry(entry);
+    }
   }
   saved_end_number_ = end_number_;
+  // The next write repeats a failed attempt.
+  while (!outdated_files_.empty() && (co_await rewrite_outdated_file()).ok()) continue;
   co_return absl::OkStatus();
 }
 
-void DeletionLog::toggle_digests(const pb::DeletionLogEntry& entry) {
-  const uint64_t hash = hash_log_entry(entry);
-  const int64_t day = entry.logged_at() / kDay;
+void DeletionLog::toggle_digests(uint64_t hash, int64_t day) {
   digest_ ^= hash;
   if ((day_digests_[day] ^= hash) == 0) day_digests_.erase(day);
 }
 
+bool DeletionLog::is_replaced(const pb::DeletionLogEntry& entry) const {
+  const std::optional<uint64_t> version = find_logged_version(entry);
+  const auto known = version ? catalog_versions_.find(hash_text(entry.key())) : catalog_versions_.end();
+  return known != catalog_versions_.end() && *version < known->second.front().version;
+}
+
+void DeletionLog::replace_earlier_versions(const pb::DeletionLogEntry& entry) {
+  const std::optional<uint64_t> version = find_logged_version(entry);
+  const auto known = version ? catalog_versions_.find(hash_text(entry.key())) : catalog_versions_.end();
+  if (known == catalog_versions_.end() || known->second.front().version == *version) return;
+  for (const CatalogVersion& earlier : known->second) {
+    if (hashes_.erase(earlier.hash) != 0) toggle_digests(earlier.hash, earlier.day);
+    if (erases_logged_number(entry) && earlier.number >= files_.front().start_number)
+      outdated_files_[find_file(earlier.number)->start_number] = end_number_ + 1;
+  }
+  catalog_versions_.erase(known);
+}
+
+Task<Status> DeletionLog::rewrite_outdated_file() {
+  const auto [start_number, required_number] = *outdated_files_.begin();
+  LogFile& file = *find_file(start_number);
+  CO_ASSIGN_OR_RETURN(std::vector<pb::DeletionLogEntry> entries, co_await read_entries(file.id));
+  // A later replacement is not yet durable.
+  if (outdated_files_[start_number] != required_number) co_return absl::AbortedError("the log has changed");
+  std::erase_if(entries, [this](const pb::DeletionLogEntry& entry) {
+    return erases_logged_number(entry) && is_replaced(entry);
+  });
+  std::set<uint64_t> certificate_hashes;
+  const Bytes frames = make_frames(serialize_entries(entries, certificate_hashes));
+  CO_RETURN_IF_ERROR(co_await run_in_worker(
+      loop_, WorkerPool::kDisk, [&] { return replace_file(disk_, get_file_path(file.id), frames); }));
+  if (outdated_files_[start_number] == required_number) outdated_files_.erase(start_number);
+  co_return absl::OkStatus();
+}
+
 bool DeletionLog::register_entry(const pb::DeletionLogEntry& entry) {
-  if (!hashes_.insert(hash_log_entry(entry)).second) return false;
-  toggle_digests(entry);
-  if (!entry.kept_blocks().empty()) kept_block_numbers_.emplace(hash_text(entry.key()), end_number_);
+  const uint64_t hash = hash_log_entry(entry);
+  if (!hashes_.insert(hash).second) return false;
+  toggle_digests(hash, entry.logged_at() / kDay);
+  if (const std::optional<uint64_t> version = find_logged_version(entry))
+    catalog_versions_[hash_text(entry.key())].push_back(
+        {*version, hash, entry.logged_at() / kDay, end_number_});
+  if (!entry.certificate().empty()) signers_.insert(entry.certificate());
+  if (const std::optional<std::string> signer = find_endorsed_signer(entry))
+    endorsed_signers_.insert(*signer);
+  if (!entry.kept_blocks().empty() && !find_logged_version(entry))
+    kept_block_numbers_.emplace(hash_text(entry.key()), end_number_);
   LogFile& file = files_.back();
   const uint64_t size = entry.ByteSizeLong() - entry.certificate().size() + kFrameOverhead;
   file.end_number = ++end_number_;
@@ -141,7 +208,9 @@ Task<Status> DeletionLog::append_entries(std::vector<pb::DeletionLogEntry> entri
   for (pb::DeletionLogEntry& candidate : entries) {
     for (pb::DeletionLogEntry& entry : normalize_entry(std::move(candidate))) {
       if (contains_entry(entry) || entry.logged_at() < get_dropped_until()) continue;
-      if (files_.empty() || files_.back().entries.empty() || files_.back().size >= get_file_size_limit())
+      replace_earlier_versions(entry);
+      if (files_.empty() || files_.back().entries.empty() || files_.back().size >= get_file_size_limit() ||
+          outdated_files_.contains(files_.back().start_number))
         files_.push_back({.start_number = end_number_, .end_number = end_number_});
       register_entry(entry);
       files_.back().entries.push_back(std::move(entry));
@@ -158,15 +227,9 @@ Task<Status> DeletionLog::save_entries() {
   Status status;
   while (status.ok() && saved_end_number_ < required_number) {
     LogFile& file = *find_file(saved_end_number_);
-    // One entry in each batch, so that a damaged frame loses no other.
-    std::vector<std::string> batches;
     std::set<uint64_t> certificate_hashes = file.certificate_hashes;
-    for (const pb::DeletionLogEntry& entry :
-         std::span(file.entries).subspan(saved_end_number_ - file.start_number)) {
-      pb::DeletionLogBatch batch;
-      omit_known_certificate(*batch.add_entries() = entry, certificate_hashes);
-      batches.push_back(batch.SerializeAsString());
-    }
+    const std::vector<std::string> batches = serialize_entries(
+        std::span(file.entries).subspan(saved_end_number_ - file.start_number), certificate_hashes);
     const StatusOr<Timestamp> file_id = co_await run_in_worker(
         loop_, WorkerPool::kDisk, [&, start_number = file.start_number]() -> StatusOr<Timestamp> {
           // A reopened journal appends to a new file, and with a constant time it starts no further one.
@@ -186,6 +249,9 @@ Task<Status> DeletionLog::save_entries() {
     file.entries = std::vector<pb::DeletionLogEntry>();
     file.certificate_hashes.clear();
   }
+  for (Status rewrite;
+       rewrite.ok() && !outdated_files_.empty() && outdated_files_.begin()->second <= saved_end_number_;)
+    rewrite = co_await rewrite_outdated_file();
   for (Status removal; removal.ok() && size_ > max_size_ && files_.front().entries.empty();)
     removal = co_await remove_oldest_file();
   is_writing_ = false;
@@ -197,8 +263,13 @@ Task<Status> DeletionLog::remove_oldest_file() {
   const Timestamp file_id = files_.front().id;
   CO_ASSIGN_OR_RETURN(const std::vector<pb::DeletionLogEntry> entries, co_await read_entries(file_id));
   for (const pb::DeletionLogEntry& entry : entries) {
-    if (hashes_.erase(hash_log_entry(entry)) != 0) toggle_digests(entry);
+    const uint64_t hash = hash_log_entry(entry);
+    if (hashes_.erase(hash) != 0) toggle_digests(hash, entry.logged_at() / kDay);
   }
+  absl::erase_if(catalog_versions_, [this](const auto& entry) {
+    return entry.second.back().number < files_.front().end_number;
+  });
+  outdated_files_.erase(files_.front().start_number);
   absl::erase_if(kept_block_numbers_,
                  [this](const auto& entry) { return entry.second < files_.front().end_number; });
   size_ -= files_.front().size;
@@ -247,6 +318,7 @@ Task<StatusOr<pb::DeletionLogPage>> DeletionLog::read_page(pb::ReadDeletionLogRe
     if (!selects_kept_blocks) size += file.size;
     CO_ASSIGN_OR_RETURN(std::vector<pb::DeletionLogEntry> entries, co_await read_entries_from(first_number));
     for (pb::DeletionLogEntry& entry : entries) {
+      if (is_replaced(entry)) continue;
       if (!selects_kept_blocks ||
           (!entry.kept_blocks().empty() && std::ranges::count(request.kept_block_keys(), entry.key()) != 0))
         selected.push_back(std::move(entry));

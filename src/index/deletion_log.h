@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <deque>
@@ -12,12 +13,15 @@
 #include "runtime/synchronization.h"
 
 // The deletion log has the decisions that an earlier copy of the index must not undo: tombstones, keep
-// records and token revocations. Sniffers have a copy, so an entry has no number, Call-ID or usable block
-// key.
+// records, token revocations and the entries of logged_catalog.h. Sniffers have a copy, so an entry has no
+// number in plain text, and no Call-ID or usable block key.
 namespace callcap {
 
 // Returns one entry for each such value of `row`, and ignores all others.
 std::vector<pb::DeletionLogEntry> make_log_entries(RowView row, Timestamp logged_at);
+// Returns the entries of both make_log_entries and append_catalog_log_entries.
+std::vector<pb::DeletionLogEntry> make_row_log_entries(const pb::Row& row, uint64_t hash_key,
+                                                       Timestamp logged_at);
 // Identifies an entry, whenever it was logged.
 uint64_t hash_log_entry(const pb::DeletionLogEntry& entry);
 
@@ -37,9 +41,13 @@ class DeletionLog {
   // nothing. Concurrent calls share a write. After a failure the entries can still be read.
   Task<Status> append_entries(std::vector<pb::DeletionLogEntry> entries);
   Task<StatusOr<pb::DeletionLogPage>> read_page(pb::ReadDeletionLogRequest request);
+  // Also true if a later version has replaced `entry`.
   bool contains_entry(const pb::DeletionLogEntry& entry) const {
-    return hashes_.contains(hash_log_entry(entry));
+    return hashes_.contains(hash_log_entry(entry)) || is_replaced(entry);
   }
+  // The certificates that have signed entries, and those that an entry endorses.
+  const std::set<std::string>& get_signers() const { return signers_; }
+  const std::set<std::string>& get_endorsed_signers() const { return endorsed_signers_; }
   uint64_t get_digest() const { return digest_; }
   const std::map<int64_t, uint64_t>& get_day_digests() const { return day_digests_; }
 
@@ -56,13 +64,26 @@ class DeletionLog {
     std::set<uint64_t> certificate_hashes;
   };
 
+  // Of an entry of logged_catalog.h.
+  struct CatalogVersion {
+    uint64_t version = 0;
+    uint64_t hash = 0;
+    int64_t day = 0;
+    uint64_t number = 0;
+  };
+
   Task<StatusOr<std::vector<pb::DeletionLogEntry>>> read_entries(Timestamp file_id);
   // Returns the entries of the file that has `number`, without most of the earlier ones.
   Task<StatusOr<std::vector<pb::DeletionLogEntry>>> read_entries_from(uint64_t number);
   std::deque<LogFile>::iterator find_file(uint64_t number);
   // Adds `entry` to the last file. Returns false for a duplicate.
   bool register_entry(const pb::DeletionLogEntry& entry);
-  void toggle_digests(const pb::DeletionLogEntry& entry);
+  void toggle_digests(uint64_t hash, int64_t day);
+  bool is_replaced(const pb::DeletionLogEntry& entry) const;
+  // Forgets the earlier versions of `entry`, which is about to be added.
+  void replace_earlier_versions(const pb::DeletionLogEntry& entry);
+  // Rewrites the first of `outdated_files_` without its replaced entries.
+  Task<Status> rewrite_outdated_file();
   Task<Status> save_entries();
   Task<Status> remove_oldest_file();
   Timestamp get_dropped_until() const;
@@ -76,6 +97,13 @@ class DeletionLog {
   absl::flat_hash_set<uint64_t> hashes_;
   // For each entry with kept blocks, the hash of its key and its sequence number.
   absl::btree_set<std::pair<uint64_t, uint64_t>> kept_block_numbers_;
+  // By the hash of their key. All of one key have the same version.
+  absl::flat_hash_map<uint64_t, std::vector<CatalogVersion>> catalog_versions_;
+  // By its start number, each file that has an erased subscriber number, and the `saved_end_number_` at which
+  // the replacing entries are durable.
+  std::map<uint64_t, uint64_t> outdated_files_;
+  std::set<std::string> signers_;
+  std::set<std::string> endorsed_signers_;
   uint64_t digest_ = 0;
   std::map<int64_t, uint64_t> day_digests_;
   uint64_t size_ = 0;

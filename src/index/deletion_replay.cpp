@@ -5,6 +5,7 @@
 #include "base/hash.h"
 #include "index/deletion_log.h"
 #include "index/deletion_witness.h"
+#include "index/logged_catalog.h"
 #include "index/rpc_methods.h"
 #include "index/witness_choice.h"
 
@@ -18,9 +19,21 @@ constexpr size_t kMaxCandidateCount = size_t{1} << 20;
 
 // Returns the entries of `page` in `shards` that `rows` lacks and has not superseded.
 StatusOr<pb::RowBatch> find_missing_entries(const RowStore& rows, const pb::DeletionLogPage& page,
-                                            ShardMask shards) {
+                                            ShardMask shards, uint64_t hash_key, Timestamp now) {
   pb::ReadRowsResponse candidates;
+  std::set<std::string> marker_keys;
   for (const pb::DeletionLogEntry& entry : page.entries()) {
+    if (std::optional<pb::Row> row = decrypt_catalog_row(entry, hash_key)) {
+      for (pb::Row& marker : make_marker_rows(row->key())) {
+        if ((get_row_shards(marker.key()) & shards) && marker_keys.insert(marker.key()).second)
+          *candidates.add_rows() = std::move(marker);
+      }
+      if (!(get_row_shards(entry.key()) & shards)) continue;
+      ASSIGN_OR_RETURN(const pb::Row local, rows.read_row(entry.key()));
+      // An expired value is needed only to replace an earlier one.
+      if (!local.values().empty() || !is_catalog_row_expired(*row, now))
+        *candidates.add_rows() = *std::move(row);
+    }
     if (entry.values().empty() || !(get_row_shards(entry.key()) & shards)) continue;
     ASSIGN_OR_RETURN(const pb::Row local, rows.read_row(entry.key()));
     // A stored keep record differs from its entry.
@@ -78,39 +91,64 @@ Task<Status> DeletionReplay::query_witnesses(bool asks_suspected_nodes) {
     if (!pages[index].ok()) continue;
     const pb::NodeInfo& node = witnesses[index];
     if (size_t& count = witness_counts_[pages[index]->digest()]; count < kRequiredWitnessCount) {
-      if (!(co_await read_witness(node.name(), node.is_index(), own)).ok()) continue;
+      const Status status = co_await read_witness(node.name(), node.is_index(), own);
+      if (absl::IsFailedPrecondition(status)) unverifiable_witnesses_.insert(node.name());
+      if (!status.ok()) continue;
       count += node.is_index() ? kRequiredWitnessCount : 1;
     }
     answered_witnesses_.insert(node.name());
+    unverifiable_witnesses_.erase(node.name());
   }
   co_return absl::OkStatus();
 }
 
 Task<Status> DeletionReplay::read_witness(std::string node, bool is_index, const pb::DeletionLogPage& own) {
-  const uint64_t node_hash = hash_text(node);
   pb::ReadDeletionLogRequest request;
+  // The endorsements follow the entries that need them. Those of a CA before the last are not needed.
+  if (!is_index) {
+    request.add_kept_block_keys(get_endorsement_key());
+    CO_ASSIGN_OR_RETURN(const pb::DeletionLogPage page, co_await read_deletion_log(context_, node, request));
+    const Status status = co_await accept_entries(node, is_index, page);
+    if (!absl::IsFailedPrecondition(status)) CO_RETURN_IF_ERROR(status);
+    request.Clear();
+  }
   *request.mutable_known_day_digests() = own.day_digests();
   const size_t max_page_count = 2 * context_.max_deletion_log_size / DeletionLog::kPageSize + 1;
+  Status result;
   for (size_t page_count = 0; page_count < max_page_count; ++page_count) {
     CO_ASSIGN_OR_RETURN(const pb::DeletionLogPage page, co_await read_deletion_log(context_, node, request));
-    std::vector<pb::DeletionLogEntry> accepted;
-    std::vector<pb::DeletionLogEntry> signed_entries;
-    for (pb::DeletionLogEntry& entry : expand_certificates(page.entries())) {
-      const uint64_t hash = hash_log_entry(entry);
-      const auto first = first_witnesses_.find(hash);
-      if (is_index || (first != first_witnesses_.end() && first->second != node_hash)) {
-        accepted.push_back(std::move(entry));
-        continue;
-      }
-      if (first_witnesses_.size() < kMaxCandidateCount) first_witnesses_.emplace(hash, node_hash);
-      if (!entry.signature().empty()) signed_entries.push_back(std::move(entry));
-    }
-    CO_RETURN_IF_ERROR(co_await append_to_own_log(context_, std::move(accepted), ""));
-    CO_RETURN_IF_ERROR(co_await append_to_own_log(context_, std::move(signed_entries), node));
+    const Status status = co_await accept_entries(node, is_index, page);
+    if (!absl::IsFailedPrecondition(status)) CO_RETURN_IF_ERROR(status);
+    result.Update(status);
     if (!page.has_more()) break;
     *request.mutable_cursor() = page.cursor();
   }
-  co_return absl::OkStatus();
+  co_return result;
+}
+
+Task<Status> DeletionReplay::accept_entries(std::string node, bool is_index,
+                                            const pb::DeletionLogPage& page) {
+  const uint64_t node_hash = hash_text(node);
+  std::vector<pb::DeletionLogEntry> accepted;
+  std::vector<pb::DeletionLogEntry> signed_entries;
+  for (pb::DeletionLogEntry& entry : expand_certificates(page.entries())) {
+    const uint64_t hash = hash_log_entry(entry);
+    const auto first = first_witnesses_.find(hash);
+    if (is_index || (first != first_witnesses_.end() && first->second != node_hash)) {
+      // The two witnesses agree only on the content. This node would later endorse a forged certificate.
+      if (!is_index) {
+        entry.clear_signature();
+        entry.clear_certificate();
+        entry.clear_certificate_hash();
+      }
+      accepted.push_back(std::move(entry));
+      continue;
+    }
+    if (first_witnesses_.size() < kMaxCandidateCount) first_witnesses_.emplace(hash, node_hash);
+    if (!entry.signature().empty()) signed_entries.push_back(std::move(entry));
+  }
+  CO_RETURN_IF_ERROR(co_await append_to_own_log(context_, std::move(accepted), ""));
+  co_return co_await append_to_own_log(context_, std::move(signed_entries), node);
 }
 
 Task<Status> DeletionReplay::apply_entries(ShardMask shards) {
@@ -128,8 +166,9 @@ Task<Status> DeletionReplay::apply_entries(ShardMask shards) {
     CO_ASSIGN_OR_RETURN(const pb::DeletionLogPage page,
                         co_await read_deletion_log(context_, context_.name, request));
     if (!page.entries().empty()) {
+      const Timestamp now = context_.clock.get_time();
       const StatusOr<pb::RowBatch> batch = co_await run_in_worker(context_.loop, WorkerPool::kIndex, [&] {
-        return find_missing_entries(replica_.get_store(), page, shards);
+        return find_missing_entries(replica_.get_store(), page, shards, context_.hash_key, now);
       });
       if (generation_ == replica_.get_generation()) replica_.check_corruption(batch.status());
       CO_RETURN_IF_ERROR(batch.status());
@@ -162,6 +201,12 @@ Status DeletionReplay::check_entries_since(Timestamp time) const {
                     format_time(time), format_time(dropped_until_)));
   }
   if (has_applied_quorum_) return absl::OkStatus();
+  if (!unverifiable_witnesses_.empty()) {
+    return absl::UnavailableError(fmt::format(
+        "the deletion log of {} has entries that are signed under an unknown CA; append the earlier "
+        "CA certificate to this node's ca.pem, or start another of {}",
+        fmt::join(unverifiable_witnesses_, ", "), fmt::join(list_awaited_observers(), ", ")));
+  }
   return absl::UnavailableError(fmt::format("the rows may lack a deletion that is in the log of one of {}",
                                             fmt::join(list_awaited_observers(), ", ")));
 }

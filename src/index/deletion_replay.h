@@ -36,8 +36,10 @@ class DeletionReplay {
   // Returns the LogObservers that have not answered, or none if a read quorum has.
   std::vector<std::string> list_awaited_observers() const;
   Task<Status> query_witnesses(bool asks_suspected_nodes);
-  // Returns once this node's log has the accepted entries of `node`. `own` has its digests.
+  // Returns once this node's log has the accepted entries of `node`. `own` has its digests. Both return
+  // FailedPrecondition if a signer's CA is unknown.
   Task<Status> read_witness(std::string node, bool is_index, const pb::DeletionLogPage& own);
+  Task<Status> accept_entries(std::string node, bool is_index, const pb::DeletionLogPage& page);
 
   NodeContext& context_;
   Replica& replica_;
@@ -45,6 +47,7 @@ class DeletionReplay {
   ShardMask requested_shards_ = kAllShards;
   ShardMask queried_shards_ = 0;
   std::set<std::string> answered_witnesses_;
+  std::set<std::string> unverifiable_witnesses_;
   // For each digest of a log, how many nodes have supplied that log. An index node counts as two.
   std::map<uint64_t, size_t> witness_counts_;
   // By hash_log_entry, the hash of the name of the first node that has supplied the entry.

@@ -1,5 +1,6 @@
 #include "index/deletion_witness.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include "index/deletion_log.h"
@@ -21,6 +22,8 @@ constexpr Duration kWitnessTimeout = kSecond;
 constexpr Duration kIndexNodePollInterval = 5 * kSecond;
 constexpr Duration kPollInterval = 30 * kSecond;
 constexpr Duration kLoadRetryDelay = 5 * kSecond;
+constexpr Duration kEndorsementInterval = 2 * kSecond;
+constexpr char kLogErrorPayload[] = "callcap/deletion-log";
 
 bool is_index_node(const ClusterView& view, const std::string& name) {
   const pb::NodeInfo* node = view.find_node(name);
@@ -67,29 +70,53 @@ Task<> poll_index_nodes(NodeContext& context, DeletionLog& log) {
   }
 }
 
+Task<> endorse_signers_periodically(NodeContext& context, DeletionLog& log, const TlsFiles& credentials) {
+  while (true) {
+    co_await sleep_for(context.loop, kEndorsementInterval);
+    if (log.get_signers().empty() || !is_index_node(*context.membership.get_view(), context.name)) continue;
+    const std::set<std::string> signers = log.get_signers();
+    auto entries = co_await run_in_worker(context.loop, WorkerPool::kDisk,
+                                          [&] { return make_endorsements(credentials, signers); });
+    if (!entries.ok()) continue;
+    std::erase_if(*entries, std::bind_front(&DeletionLog::contains_entry, &log));
+    for (pb::DeletionLogEntry& entry : *entries) entry.set_logged_at(context.clock.get_time());
+    // The observers that miss them poll this node's log.
+    (co_await log_entries(context, *std::move(entries), {})).IgnoreError();
+  }
+}
+
+Status make_log_error(std::string_view message) {
+  Status error = absl::UnavailableError(std::string(message));
+  error.SetPayload(kLogErrorPayload, {});
+  return error;
+}
+
 // Nodes without the index role come first, because all index nodes can be restored from snapshots together.
 std::vector<std::string> rank_log_witnesses(const NodeContext& context,
-                                            const ShardLayout::NodeShards& replicas) {
+                                            const ShardLayout::NodeShards& replicas, LogQuorum quorum) {
   const std::shared_ptr<const ClusterView> view = context.membership.get_view();
   std::vector<std::string> names = list_observers_and_index_nodes(*view);
   std::erase_if(names, [&](const std::string& name) {
-    return replicas.contains(name) || context.peers.is_suspected(name);
+    const bool may_be_needed = quorum == LogQuorum::kRequired && !is_index_node(*view, name);
+    return replicas.contains(name) || (context.peers.is_suspected(name) && !may_be_needed);
   });
   std::ranges::stable_sort(names, {}, [&](const std::string& name) {
-    return std::tuple(is_index_node(*view, name), name != context.name,
+    return std::tuple(context.peers.is_suspected(name), is_index_node(*view, name), name != context.name,
                       view->get_site(name) != view->get_site(context.name));
   });
-  names.resize(std::min(names.size(), kMaxAskedWitnessCount));
+  // Only index nodes are dropped.
+  while (names.size() > kMaxAskedWitnessCount)
+    names.erase(std::ranges::find_if(names, std::bind_front(is_index_node, std::cref(*view))));
   return names;
 }
 
 struct AppendResult {
   StatusOr<pb::DeletionLogBatch> response;
-  bool is_witness = false;
+  std::string witness;  // Empty for a replica.
 };
 
-Task<AppendResult> label_append(Task<StatusOr<pb::DeletionLogBatch>> request, bool is_witness) {
-  co_return AppendResult{co_await request, is_witness};
+Task<AppendResult> label_append(Task<StatusOr<pb::DeletionLogBatch>> request, std::string witness) {
+  co_return AppendResult{co_await request, std::move(witness)};
 }
 
 Task<StatusOr<pb::DeletionLogBatch>> answer_append(NodeContext& context, DeletionLog& log,
@@ -102,15 +129,22 @@ Task<StatusOr<pb::DeletionLogBatch>> answer_append(NodeContext& context, Deletio
     if (!credentials) entries.clear();
     std::erase_if(entries, std::bind_front(&DeletionLog::contains_entry, &log));
   }
-  if (!entries.empty() && (needs_signatures || signs_entries)) {
-    const Status status = co_await run_in_worker(context.loop, WorkerPool::kDisk, [&] {
-      return needs_signatures ? remove_unsigned_entries(*credentials, batch.supplier(), entries)
-                              : sign_entries(*credentials, entries);
-    });
-    if (needs_signatures) CO_RETURN_IF_ERROR(status);
+  size_t untrusted_count = 0;
+  if (!entries.empty() && needs_signatures) {
+    const std::set<std::string> endorsed_signers = log.get_endorsed_signers();
+    CO_ASSIGN_OR_RETURN(untrusted_count, co_await run_in_worker(context.loop, WorkerPool::kDisk, [&] {
+                          return remove_unsigned_entries(*credentials, batch.supplier(), endorsed_signers,
+                                                         entries);
+                        }));
+  } else if (!entries.empty() && signs_entries) {
+    const Status status = co_await run_in_worker(context.loop, WorkerPool::kDisk,
+                                                 [&] { return sign_entries(*credentials, entries); });
     if (!status.ok()) spdlog::warn("cannot sign the entries of the deletion log: {}", get_message(status));
   }
   CO_RETURN_IF_ERROR(co_await log.append_entries(entries));
+  if (untrusted_count > 0)
+    co_return absl::FailedPreconditionError(
+        fmt::format("{} entries are signed under an unknown CA", untrusted_count));
   co_return signs_entries ? make_log_batch(std::move(entries)) : pb::DeletionLogBatch();
 }
 
@@ -129,22 +163,23 @@ Task<> serve_deletion_log(NodeContext& context, const TlsFiles* credentials) {
   register_rpc(context.network, kAppendDeletionLog, [&](pb::DeletionLogBatch batch) {
     return answer_append(context, log, credentials, std::move(batch));
   });
+  if (credentials) context.loop.spawn_task(endorse_signers_periodically(context, log, *credentials));
   co_await poll_index_nodes(context, log);
 }
 
 Task<Status> log_entries(NodeContext& context, std::vector<pb::DeletionLogEntry> entries,
-                         ShardLayout::NodeShards replicas) {
+                         ShardLayout::NodeShards replicas, LogQuorum quorum) {
   if (entries.empty()) co_return absl::OkStatus();
   pb::DeletionLogBatch batch = make_log_batch(std::move(entries));
   TaskGroup<AppendResult> requests(context.loop);
   const auto send_request = [&](const std::string& node, bool is_witness) {
-    requests.add_task(
-        label_append(context.peers.call_rpc(node, kAppendDeletionLog, batch, kIndexRpcTimeout), is_witness));
+    requests.add_task(label_append(context.peers.call_rpc(node, kAppendDeletionLog, batch, kIndexRpcTimeout),
+                                   is_witness ? node : ""));
   };
   // A writer that has the log keeps a copy. An observer is its own first witness.
   if (is_index_node(*context.membership.get_view(), context.name)) replicas.try_emplace(context.name);
   for (const auto& [node, shards] : replicas) send_request(node, /*is_witness=*/false);
-  const std::vector<std::string> witnesses = rank_log_witnesses(context, replicas);
+  const std::vector<std::string> witnesses = rank_log_witnesses(context, replicas, quorum);
   Status status = absl::UnavailableError("no node has answered");
   // The witnesses get the signed entries of the first replica.
   for (const Timestamp deadline = context.loop.get_monotonic_time() + kWitnessTimeout; !status.ok();) {
@@ -155,23 +190,44 @@ Task<Status> log_entries(NodeContext& context, std::vector<pb::DeletionLogEntry>
     if (status.ok() && result->response->entries_size() == batch.entries_size()) batch = *result->response;
   }
   Timestamp deadline = context.loop.get_monotonic_time() + (status.ok() ? kWitnessTimeout : kIndexRpcTimeout);
+  const Timestamp quorum_deadline = context.loop.get_monotonic_time() + kIndexRpcTimeout;
+  const LogObservers observers = list_log_observers(*context.membership.get_view());
+  std::vector<std::string> missing_observers = observers.names;
+  const auto lacks_quorum = [&] {
+    return quorum == LogQuorum::kRequired &&
+           observers.names.size() - missing_observers.size() < observers.get_required_count();
+  };
   size_t asked_count = 0;
-  const size_t witness_count =
-      std::max(kMinWitnessCount, list_log_observers(*context.membership.get_view()).get_write_quorum());
+  const size_t witness_count = std::max(kMinWitnessCount, observers.get_write_quorum());
   size_t required_count = witness_count;  // Of requests to witnesses.
-  for (size_t stored_count = 0; stored_count < witness_count;) {
-    while (asked_count < std::min(required_count, witnesses.size()))
+  for (size_t stored_count = 0; stored_count < witness_count || lacks_quorum();) {
+    // A suspected node is asked only if the quorum can need it.
+    while (asked_count < std::min(required_count, witnesses.size()) &&
+           (lacks_quorum() || !context.peers.is_suspected(witnesses[asked_count])))
       send_request(witnesses[asked_count++], /*is_witness=*/true);
-    if (requests.get_pending_count() == 0 || context.loop.get_monotonic_time() >= deadline) break;
+    if (requests.get_pending_count() == 0 ||
+        context.loop.get_monotonic_time() >= (lacks_quorum() ? quorum_deadline : deadline))
+      break;
     const std::optional<AppendResult> result = co_await requests.take_next(kHedgeDelay);
     if (result && !status.ok()) status = result->response.status();
     if (status.ok()) deadline = std::min(deadline, context.loop.get_monotonic_time() + kWitnessTimeout);
-    if (!result || result->is_witness) ++(result && result->response.ok() ? stored_count : required_count);
+    if (result && result->witness.empty()) continue;
+    const bool is_stored = result && result->response.ok();
+    const bool is_observer = is_stored && std::erase(missing_observers, result->witness) > 0;
+    stored_count += is_stored;
+    required_count += !is_stored || (!is_observer && lacks_quorum());
   }
-  if (status.ok()) co_return status;
-  co_return absl::UnavailableError("the index has the write, but no deletion log has: " +
-                                   get_message(status));
+  if (!status.ok())
+    co_return make_log_error("the index has the write, but no deletion log has: " + get_message(status));
+  if (!lacks_quorum()) co_return status;
+  co_return make_log_error(
+      fmt::format("the change has taken effect, but an earlier disk or a backup of the index could undo it "
+                  "until the nodes "
+                  "{} have returned and copied it",
+                  fmt::join(missing_observers, ", ")));
 }
+
+bool is_log_error(const Status& status) { return status.GetPayload(kLogErrorPayload).has_value(); }
 
 Task<Status> append_to_own_log(NodeContext& context, std::vector<pb::DeletionLogEntry> entries,
                                std::string supplier) {

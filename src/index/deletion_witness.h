@@ -2,6 +2,7 @@
 
 #include "cluster/node_context.h"
 #include "index/entry_signature.h"
+#include "index/log_quorum.h"
 #include "index/shard_layout.h"
 #include "proto/deletion_log.pb.h"
 
@@ -20,11 +21,14 @@ inline constexpr RpcMethod<pb::DeletionLogBatch, pb::DeletionLogBatch> kAppendDe
 Task<> serve_deletion_log(NodeContext& context, const TlsFiles* credentials);
 
 // Stores `entries` on the index nodes `replicas` and on a write quorum of the LogObservers, as far as those
-// answer within a second. Fails only if no node has stored them.
+// answer within a second. Fails if no node has stored them, or if `quorum` requires more observers.
 Task<Status> log_entries(NodeContext& context, std::vector<pb::DeletionLogEntry> entries,
-                         ShardLayout::NodeShards replicas);
+                         ShardLayout::NodeShards replicas, LogQuorum quorum = LogQuorum::kOptional);
+// True for an error of log_entries, whose write has taken effect in the index.
+bool is_log_error(const Status& status);
 
-// `supplier` is as in DeletionLogBatch.
+// `supplier` is as in DeletionLogBatch. If some entries have a signer of an unknown CA, it stores the others
+// and returns FailedPrecondition.
 Task<Status> append_to_own_log(NodeContext& context, std::vector<pb::DeletionLogEntry> entries,
                                std::string supplier);
 

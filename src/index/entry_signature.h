@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -14,9 +15,19 @@ struct TlsFiles;
 
 // Signs those of `entries` that have no signature.
 Status sign_entries(const TlsFiles& credentials, std::vector<pb::DeletionLogEntry>& entries);
-// Keeps those of `entries` that a node other than `supplier` has signed. Its certificate may have expired.
-Status remove_unsigned_entries(const TlsFiles& credentials, const std::string& supplier,
-                               std::vector<pb::DeletionLogEntry>& entries);
+// Keeps those of `entries` that a node other than `supplier` has signed. Its certificate may have expired,
+// and must be of a trusted CA or among `endorsed_signers`. Returns how many were removed for their CA.
+StatusOr<size_t> remove_unsigned_entries(const TlsFiles& credentials, const std::string& supplier,
+                                         const std::set<std::string>& endorsed_signers,
+                                         std::vector<pb::DeletionLogEntry>& entries);
+
+// An endorsement is an entry that names a certificate of another CA than that of its own signer. It carries
+// that certificate's signatures over to a new CA.
+std::string get_endorsement_key();
+// Returns an unsigned endorsement for each of the certificates `signers` that this node's CA has not issued.
+StatusOr<std::vector<pb::DeletionLogEntry>> make_endorsements(const TlsFiles& credentials,
+                                                              const std::set<std::string>& signers);
+std::optional<std::string> find_endorsed_signer(const pb::DeletionLogEntry& entry);
 
 // Removes the certificate of `entry` if it is among `known_hashes`, and otherwise adds it to them.
 void omit_known_certificate(pb::DeletionLogEntry& entry, std::set<uint64_t>& known_hashes);

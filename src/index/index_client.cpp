@@ -9,6 +9,7 @@
 #include "index/call_keeper.h"
 #include "index/call_search.h"
 #include "index/call_statistics.h"
+#include "index/deletion_witness.h"
 #include "index/loss_answers.h"
 #include "index/row_losses.h"
 #include "index/rpc_methods.h"
@@ -182,7 +183,7 @@ class QuorumIndexClient : public IndexClient {
   }
 
   Task<Status> add_records(std::vector<pb::Record> records) override {
-    return quorum_.write_records(std::move(records));
+    return quorum_.write_records(std::move(records), LogQuorum::kRequired);
   }
 
   Task<Status> delete_call(pb::Manifest manifest, Timestamp deadline) override {
@@ -198,17 +199,19 @@ class QuorumIndexClient : public IndexClient {
       }
     }
     QuorumClient writer = quorum_.limit_write_time(deadline);
-    CO_RETURN_IF_ERROR(co_await writer.write_records(std::move(tombstones)));
+    const Status write_status = co_await writer.write_records(std::move(tombstones), LogQuorum::kRequired);
+    if (!is_log_error(write_status)) CO_RETURN_IF_ERROR(write_status);
     // The replicas of the tombstones repeat this until nothing is left.
     co_await erase_withheld_packets(context_, quorum_, std::move(withholding_legs), {});
     if (const Status status = co_await release_kept_blocks(calls); !status.ok())
       spdlog::warn("cannot free the space of the deleted call {}: {}", manifest.id(), get_message(status));
-    co_return absl::OkStatus();
+    co_return write_status;
   }
 
   Task<Status> put_entry(CatalogEntry entry) override {
     std::vector<pb::Row> rows = {make_catalog_row(std::move(entry))};
-    co_return (co_await quorum_.write_rows(std::move(rows))).error;
+    co_return (co_await quorum_.write_rows(std::move(rows), /*coverage_shards=*/0, LogQuorum::kRequired))
+        .error;
   }
 
   Task<StatusOr<CatalogEntry>> get_entry(std::string key) override {

@@ -67,6 +67,13 @@ size_t read_frames(ByteView frames, const std::function<void(std::string_view, b
   return intact_size;
 }
 
+Bytes make_frames(const std::vector<std::string>& batches) {
+  Bytes frames;
+  ByteWriter writer(frames);
+  for (const std::string& batch : batches) write_frame(writer, batch);
+  return frames;
+}
+
 std::string Journal::get_path(Timestamp file_id) const {
   return fmt::format("{}/{:020}", directory_, file_id);
 }

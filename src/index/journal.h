@@ -13,6 +13,8 @@ namespace callcap {
 // of the frames before the first damage.
 size_t read_frames(ByteView frames, const std::function<void(std::string_view, bool)>& handler);
 
+Bytes make_frames(const std::vector<std::string>& batches);
+
 // The write-ahead log of a replica: files of checksummed batches. A file's id is its creation time. Methods
 // block. One thread appends at a time, and another may replay or remove files meanwhile.
 class Journal {

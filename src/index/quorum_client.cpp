@@ -250,7 +250,8 @@ Task<QuorumClient::Answers<pb::WriteRowsResponse>> QuorumClient::send_rows(const
   });
 }
 
-Task<ShardFailures> QuorumClient::write_rows(std::vector<pb::Row> rows, ShardMask coverage_shards) {
+Task<ShardFailures> QuorumClient::write_rows(std::vector<pb::Row> rows, ShardMask coverage_shards,
+                                             LogQuorum log_quorum) {
   ShardMask shards = 0;
   for (const pb::Row& row : rows) shards |= get_target_shards(row.key(), coverage_shards);
   auto answers = co_await send_rows(rows, shards, /*awaits_witnesses=*/false);
@@ -263,12 +264,13 @@ Task<ShardFailures> QuorumClient::write_rows(std::vector<pb::Row> rows, ShardMas
   std::vector<pb::DeletionLogEntry> entries;
   for (const pb::Row& row : rows) {
     if (get_row_shards(row.key()) & answers.failures.shards) continue;
-    std::ranges::move(make_log_entries({row.key(), row.values()}, context_.clock.get_time()),
+    std::ranges::move(make_row_log_entries(row, context_.hash_key, context_.clock.get_time()),
                       std::back_inserter(entries));
   }
   ShardMask logged_shards = 0;
   for (const pb::DeletionLogEntry& entry : entries) logged_shards |= get_row_shards(entry.key());
-  if (const Status status = co_await log_entries(context_, std::move(entries), answers.answering_nodes);
+  if (const Status status =
+          co_await log_entries(context_, std::move(entries), answers.answering_nodes, log_quorum);
       !status.ok())
     answers.failures.add_failures({shards, status});
   // Replicas whose witnesses confirm their disks do not wait for the log.
@@ -288,10 +290,10 @@ Task<Status> QuorumClient::log_kept_blocks(const LegId& root, std::string kept_b
   return log_entries(context_, std::move(entries), std::move(replicas));
 }
 
-Task<Status> QuorumClient::write_records(std::vector<pb::Record> records) {
+Task<Status> QuorumClient::write_records(std::vector<pb::Record> records, LogQuorum log_quorum) {
   std::vector<pb::Row> rows;
   for (pb::Record& record : records) rows.push_back(make_record_row(std::move(record)));
-  co_return (co_await write_rows(std::move(rows))).error;
+  co_return (co_await write_rows(std::move(rows), /*coverage_shards=*/0, log_quorum)).error;
 }
 
 bool QuorumClient::are_witnesses_required() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/node_context.h"
+#include "index/log_quorum.h"
 #include "index/row.h"
 #include "index/shard_layout.h"
 
@@ -57,8 +58,9 @@ class QuorumClient {
 
   // Coverage rows are read from and written to the replicas of `coverage_shards`.
   Task<RowSet> read_keys(std::vector<std::string> keys, ShardMask coverage_shards = 0);
-  Task<ShardFailures> write_rows(std::vector<pb::Row> rows, ShardMask coverage_shards = 0);
-  Task<Status> write_records(std::vector<pb::Record> records);
+  Task<ShardFailures> write_rows(std::vector<pb::Row> rows, ShardMask coverage_shards = 0,
+                                 LogQuorum log_quorum = LogQuorum::kOptional);
+  Task<Status> write_records(std::vector<pb::Record> records, LogQuorum log_quorum = LogQuorum::kOptional);
   // Adds a serialized KeptBlockList to the deletion log.
   Task<Status> log_kept_blocks(const LegId& root, std::string kept_blocks);
   Task<RowSet> read_range(KeyRange range, ShardMask shards, size_t row_limit);

@@ -99,7 +99,11 @@ LogObservers list_log_observers(const ClusterView& view) {
     const pb::NodeInfo& node = *view.find_node(name);
     return node.is_index() || node.storage_format_version() < kMinLogStorageVersion;
   });
-  return {std::move(names)};
+  std::map<Domain, size_t> counts;
+  size_t max_count = 0;
+  for (const std::string& name : names)
+    max_count = std::max(max_count, ++counts[get_domain(*view.find_node(name))]);
+  return {std::move(names), max_count};
 }
 
 }  // namespace callcap

@@ -30,10 +30,13 @@ std::vector<std::string> list_observers_and_index_nodes(const ClusterView& view)
 // The observers whose release has a deletion log.
 struct LogObservers {
   std::vector<std::string> names;
+  size_t max_domain_size = 0;  // How many of them one failure domain has.
 
   // Any read quorum includes one of any write quorum.
   size_t get_write_quorum() const { return names.size() / 2 + 1; }
   size_t get_read_quorum() const { return (names.size() + 1) / 2; }
+  // How many must have a request for it to be confirmed. No single failure domain can prevent that.
+  size_t get_required_count() const { return std::min(get_write_quorum(), names.size() - max_domain_size); }
 };
 
 LogObservers list_log_observers(const ClusterView& view);

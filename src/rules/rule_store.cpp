@@ -4,14 +4,13 @@
 
 #include "cluster/catalog_messages.h"
 #include "index/change_marker.h"
+#include "index/logged_catalog.h"
 #include "rules/rule_set.h"
 #include "runtime/synchronization.h"
 
 namespace callcap {
 namespace {
 
-constexpr char kKeyPrefix[] = "rule/";
-constexpr char kMarkerName[] = "rule";
 constexpr Duration kRefreshInterval = 500 * kMillisecond;
 constexpr Duration kMaxResponseDelay = 1500 * kMillisecond;
 // A write that has failed can reach a quorum at any later time.
@@ -55,7 +54,7 @@ class RuleServer {
 
   Task<Status> refresh_rules() {
     const Timestamp start = context_.clock.get_time();
-    CO_ASSIGN_OR_RETURN(const Timestamp change_time, co_await read_change_marker(index_, kMarkerName));
+    CO_ASSIGN_OR_RETURN(const Timestamp change_time, co_await read_change_marker(index_, kRuleMarkerName));
     const bool may_have_changed = scan_time_ <= change_time + kMaxRuleWriteDuration + kMaxClockDifference;
     if (change_time != 0 && (may_have_changed || scan_attempt_time_ + kScanInterval < start)) {
       scan_attempt_time_ = start;
@@ -101,10 +100,10 @@ std::string format_rule_id(uint64_t id) { return fmt::format("{:016x}", id); }
 
 Task<Status> write_rule(NodeContext& context, Catalog& catalog, pb::Rule rule) {
   const Timestamp time = std::max(rule.created_at(), rule.removed_at());
-  CO_RETURN_IF_ERROR(co_await write_change_marker(context.loop, catalog, kMarkerName, time));
+  CO_RETURN_IF_ERROR(co_await write_change_marker(context.loop, catalog, kRuleMarkerName, time));
   const bool is_removed = rule.removed_at() != 0;
-  CO_RETURN_IF_ERROR(co_await catalog.put_entry({kKeyPrefix + format_rule_id(rule.id()), is_removed ? 2U : 1U,
-                                                 rule.SerializeAsString(),
+  CO_RETURN_IF_ERROR(co_await catalog.put_entry({kRuleKeyPrefix + format_rule_id(rule.id()),
+                                                 is_removed ? 2U : 1U, rule.SerializeAsString(),
                                                  is_removed ? time + kRemovedRuleRetention : kMaxTimestamp}));
   if (context.clock.get_time() < time + kMaxRuleWriteDuration) co_return absl::OkStatus();
   co_return absl::UnavailableError(
@@ -112,12 +111,12 @@ Task<Status> write_rule(NodeContext& context, Catalog& catalog, pb::Rule rule) {
 }
 
 Task<StatusOr<pb::Rule>> read_rule(Catalog& catalog, std::string id) {
-  CO_ASSIGN_OR_RETURN(const CatalogEntry entry, co_await catalog.get_entry(kKeyPrefix + id));
+  CO_ASSIGN_OR_RETURN(const CatalogEntry entry, co_await catalog.get_entry(kRuleKeyPrefix + id));
   co_return parse_catalog_message<pb::Rule>(entry);
 }
 
 Task<StatusOr<std::vector<pb::Rule>>> read_rules(Catalog& catalog) {
-  co_return co_await read_catalog_messages<pb::Rule>(catalog, kKeyPrefix);
+  co_return co_await read_catalog_messages<pb::Rule>(catalog, kRuleKeyPrefix);
 }
 
 void serve_rules(NodeContext& context, IndexClient& index) {

@@ -3,7 +3,9 @@
 #include <gtest/gtest-spi.h>
 
 #include "cluster/credentials.h"
+#include "index/change_marker.h"
 #include "index/deletion_witness.h"
+#include "index/logged_catalog.h"
 #include "index/rpc_methods.h"
 #include "proto/access.pb.h"
 #include "records/conversions.h"
@@ -43,10 +45,40 @@ class DeletionLogTest : public IndexFixture {
     cluster->run_for(2 * kMinute);
   }
 
-  void delete_keep_and_revoke() {
-    ASSERT_TRUE(run_task(get_client().delete_call(find_call("call0"))).ok());
-    ASSERT_TRUE(run_task(get_client().keep_call(find_call("call1"), {})).ok());
-    ASSERT_TRUE(run_task(get_client().put_entry(make_token(1))).ok());
+  // Unless `is_confirmed`, too few observers are reachable. The requests then take effect, and say so.
+  void delete_keep_and_revoke(bool is_confirmed = true) {
+    const auto check_status = [&](const Status& status) {
+      EXPECT_THAT(status.ToString(),
+                  HasSubstr(is_confirmed ? "OK" : "UNAVAILABLE: the change has taken effect"));
+    };
+    check_status(run_task(get_client().delete_call(find_call("call0"))));
+    check_status(run_task(get_client().keep_call(find_call("call1"), {})));
+    check_status(run_task(get_client().put_entry(make_token(1))));
+  }
+
+  void put_entry(CatalogEntry entry) {
+    ASSERT_EQ(run_task(get_client().put_entry(std::move(entry))), absl::OkStatus());
+  }
+
+  std::string get_value(const std::string& key) {
+    const StatusOr<CatalogEntry> entry = run_task(get_client().get_entry(key));
+    return entry.ok() ? entry->value : absl::StatusCodeToString(entry.status().code());
+  }
+
+  // Returns the decrypted values of the log's files, also those that a later version has replaced.
+  std::string decrypt_log_files(const std::string& node) {
+    std::string values;
+    for (const auto& [path, content] : get_node(node).get_disk().take_snapshot()) {
+      if (!path.starts_with("deletions/")) continue;
+      EXPECT_THAT(std::string(as_text(content)), Not(HasSubstr("+1202")));
+      read_frames(content, [&](std::string_view batch, bool /*follows_damage*/) {
+        for (const auto parsed = parse_message<pb::DeletionLogBatch>(batch);
+             const auto& entry : parsed.entries())
+          values +=
+              decrypt_catalog_row(entry, get_node(node).get_context().hash_key).value_or(pb::Row()).values();
+      });
+    }
+    return values;
   }
 
   void expect_all_decisions() {
@@ -114,7 +146,7 @@ TEST_F(DeletionLogTest, NodesThatOnlyPolledRestoreTheDecisionsWhenTheyStartLate)
   store_calls();
   const Disks disks = take_snapshots({"index1", "index2", "index3", "client"});
   for (const char* name : {"proxy", "relay"}) get_node(name).kill_process();
-  delete_keep_and_revoke();
+  delete_keep_and_revoke(/*is_confirmed=*/false);
   for (const char* name : {"proxy", "relay"}) get_node(name).start_process();
   cluster->run_for(40 * kSecond);
   for (const char* name : {"proxy", "relay"}) get_node(name).lose_power();
@@ -213,7 +245,7 @@ TEST_F(DeletionLogTest, DeletionAndRestartWithoutARebootNeedNoOtherNode) {
   for (const std::string& name : replicas) resident_marks[name] = 0;
   store_calls();
   for (const char* name : {"proxy", "relay"}) cluster->set_node_isolated(name, true);
-  delete_keep_and_revoke();
+  delete_keep_and_revoke(/*is_confirmed=*/false);
   restart_with_disks(take_snapshots(replicas));
   for (const std::string& name : replicas) wait_until_ready(name);
   expect_all_decisions();
@@ -222,7 +254,7 @@ TEST_F(DeletionLogTest, DeletionAndRestartWithoutARebootNeedNoOtherNode) {
 TEST_F(DeletionLogTest, ReplicasThatRebootTogetherWaitForTheObservers) {
   store_calls();
   for (const char* name : {"proxy", "relay"}) cluster->set_node_isolated(name, true);
-  delete_keep_and_revoke();
+  delete_keep_and_revoke(/*is_confirmed=*/false);
   restart_with_disks(take_snapshots(replicas));
   cluster->run_for(kMinute);
   EXPECT_TRUE(absl::IsUnavailable(find_calls("call0").status()));
@@ -378,6 +410,7 @@ TEST_F(DeletionLogTest, DecisionsOfAReleaseWithoutALogEnterIt) {
   store_calls();
   const Disks old_disks = take_snapshots(replicas);
   delete_keep_and_revoke();
+  put_entry({"rule/1", 1, "rule"});
   Disks disks = take_snapshots({"index1", "index2", "index3", "client", "proxy", "relay"});
   for (auto& [name, disk] : disks)
     std::erase_if(disk, [](const auto& file) { return file.first.starts_with("deletions/"); });
@@ -386,6 +419,7 @@ TEST_F(DeletionLogTest, DecisionsOfAReleaseWithoutALogEnterIt) {
   restart_with_disks(old_disks);
   cluster->run_for(20 * kSecond);
   expect_all_decisions();
+  EXPECT_EQ(get_value("rule/1"), "rule");
 }
 
 // The parameter is the only node that keeps its log.
@@ -463,22 +497,133 @@ TEST_F(ObserverQuorumTest, ReplicasOnOldDisksAreUnavailableWhileTheObserversWith
   expect_all_decisions();
 }
 
-TEST_F(ObserverQuorumTest, KnownIssueDeletionThatMostObserversMissedIsUndoneWhileTheOthersAreDown) {
+// The parameter has a bit for each observer that misses the requests. The others are down at the rollback.
+class MissedRequestTest : public DeletionLogTest, public testing::WithParamInterface<int> {};
+
+TEST_P(MissedRequestTest, ConfirmedRequestIsNeverUndone) {
   store_calls();
   const Disks disks = take_snapshots(replicas);
-  for (const char* name : {"proxy", "relay"}) get_node(name).lose_power();
-  delete_keep_and_revoke();
-  get_node("client").lose_power();
+  const std::array<std::string, 3> observers = {"proxy", "relay", "client"};
+  const auto misses_requests = [](int index) { return (GetParam() >> index & 1) != 0; };
+  for (int index = 0; index < 2; ++index)
+    cluster->set_node_isolated(observers[index], misses_requests(index));
+  const bool is_confirmed = GetParam() != 3;
+  delete_keep_and_revoke(is_confirmed);
+  for (int index = 0; index < 3; ++index)
+    cluster->set_node_isolated(observers[index], !misses_requests(index));
   restart_with_disks(disks);
-  for (const char* name : {"proxy", "relay"}) get_node(name).start_process();
   cluster->run_for(20 * kSecond);
   SimulatedNode& node = get_node("index1");
   const auto calls = node.run_task(make_index_client(node.get_context())->find_calls("call0"));
-  const size_t call_count = calls.value_or(std::vector<pb::Manifest>()).size();
+  EXPECT_TRUE(!is_confirmed || !calls.ok() || calls->empty());
+  for (const std::string& name : observers) cluster->set_node_isolated(name, false);
+  cluster->run_for(20 * kSecond);
+  if (is_confirmed) expect_all_decisions();
+}
+
+INSTANTIATE_TEST_SUITE_P(Observers, MissedRequestTest, testing::Values(1, 2, 3));
+
+TEST_F(ObserverQuorumTest, KnownIssueDeletionThatTheOnlyObserverMissedIsUndone) {
+  store_calls();
+  for (const char* name : {"proxy", "client"})
+    ASSERT_TRUE(run_task(cluster->get_membership().decommission_node(name, false)).ok());
+  const Disks disks = take_snapshots(replicas);
+  get_node("relay").lose_power();
+  const auto find_deleted_call = [this] {
+    SimulatedNode& node = get_node("index1");
+    return node.run_task(make_index_client(node.get_context())->find_calls("call0")).value();
+  };
+  SimulatedNode& node = get_node("index1");
+  ASSERT_TRUE(
+      node.run_task(make_index_client(node.get_context())->delete_call(find_deleted_call().at(0))).ok());
+  restart_with_disks(disks);
+  get_node("relay").start_process();
+  cluster->run_for(20 * kSecond);
+  const size_t call_count = find_deleted_call().size();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call_count, 0u), "call_count");
-  get_node("client").start_process();
+}
+
+class NewAuthorityTest : public SignedDeletionLogTest {
+ protected:
+  // Gives every node a certificate of a new CA, and no trust in the earlier one.
+  void replace_authority() {
+    for (const char* file : {"/ca.pem", "/ca-key.pem"}) std::filesystem::remove(directory + file);
+    ASSERT_TRUE(create_cluster_credentials(directory).ok());
+    for (const auto& [name, files] : credentials) {
+      ASSERT_TRUE(
+          issue_certificate(directory, name, {*parse_ip_address("198.18.0.1")}, {}, directory + "/" + name)
+              .ok());
+    }
+  }
+};
+
+TEST_F(NewAuthorityTest, OneSurvivingNodeRestoresTheDecisionsAfterTwoNewAuthorities) {
+  store_calls();
+  const Disks disks = take_snapshots({"index1", "index2", "index3", "client", "proxy"});
+  delete_keep_and_revoke();
+  put_entry({"rule/1", 1, "+12025550101"});
+  for (int round = 0; round < 2; ++round) {
+    cluster->run_for(40 * kSecond);
+    replace_authority();
+  }
+  cluster->run_for(40 * kSecond);
+  restart_with_disks(disks);
+  cluster->run_for(10 * kSecond);
+  expect_all_decisions();
+  EXPECT_EQ(get_value("rule/1"), "+12025550101");
+}
+
+TEST_F(NewAuthorityTest, ObserverWhoseEntriesCannotBeVerifiedDoesNotCount) {
+  store_calls();
+  const Disks disks = take_snapshots({"index1", "index2", "index3", "client"});
+  delete_keep_and_revoke();
+  cluster->run_for(40 * kSecond);
+  get_node("proxy").lose_power();
+  replace_authority();
+  restart_with_disks(disks);
+  cluster->run_for(20 * kSecond);
+  EXPECT_TRUE(absl::IsUnavailable(find_calls("call0").status()));
+  EXPECT_THAT(get_status("index1").DebugString(), HasSubstr("signed under an unknown CA"));
+  get_node("proxy").start_process();
   cluster->run_for(20 * kSecond);
   expect_all_decisions();
+}
+
+TEST_F(DeletionLogTest, HoldsRulesAndErasuresOutlastEarlierDisks) {
+  store_calls();
+  put_entry({"audit/1", 1, "+12025550101"});
+  const Disks disks = take_snapshots(replicas);
+  const std::array keys = {"subscriber/1", "subscriber-plan/1", "rule/1", "released/1"};
+  for (const char* key : keys) put_entry({key, 1, "+12025550102"});
+  put_entry({.key = "audit/1", .version = 2, .value = "[erased]", .erases_earlier_values = true});
+  restart_with_disks(disks);
+  cluster->run_for(20 * kSecond);
+  for (const char* key : keys) EXPECT_EQ(get_value(key), "+12025550102") << key;
+  EXPECT_EQ(get_value("audit/1"), "[erased]");
+  for (const char* name : {"subscriber", "rule"})
+    EXPECT_GT(run_task(read_change_marker(get_client(), name)).value(), 0) << name;
+}
+
+TEST_F(DeletionLogTest, FinishedActionStaysFinishedAndLeavesNoNumberInAnyLog) {
+  store_calls();
+  put_entry({"subscriber/1", 1, "+12025550101"});
+  put_entry({"subscriber/2", 1, "+12025550102"});
+  cluster->run_for(40 * kSecond);
+  const Disks disks = take_snapshots({"index1", "index2", "index3", "proxy"});
+  ASSERT_THAT(decrypt_log_files("proxy"), HasSubstr("+12025550101"));
+  put_entry({"subscriber/1", 3, "finished", cluster->get_time() + kMinute, true});
+  put_entry({"subscriber/3", 1, "+12025550103"});
+  cluster->run_for(2 * kMinute);
+  restart_with_disks(disks);
+  cluster->run_for(kMinute);
+  EXPECT_EQ(get_value("subscriber/1"), "NOT_FOUND");
+  for (const char* name : {"index1", "index2", "index3", "client", "proxy", "relay"}) {
+    EXPECT_THAT(decrypt_log_files(name), testing::AllOf(Not(HasSubstr("+12025550101")),
+                                                        HasSubstr("+12025550102"), HasSubstr("+12025550103")))
+        << name;
+    EXPECT_EQ(call_replica(name, kReadDeletionLog, {}).digest(),
+              call_replica("index1", kReadDeletionLog, {}).digest());
+  }
 }
 
 TEST_F(DeletionLogTest, BatchOfWholeRowsWithoutATimeIsLoaded) {
