@@ -109,14 +109,21 @@ Task<Status> check_call_is_unkept(IndexClient& index, HoldReader& holds, std::st
 }
 
 // A released call has an entry under the time at which it is due. The value is its manifest id.
-std::string make_release_key(Timestamp due_time, std::string_view id) {
-  return fmt::format("{}{:016x}/{}", kReleasedCallKeyPrefix, due_time, id);
+std::string make_due_prefix(Timestamp due_time) {
+  return fmt::format("{}{:016x}/", kReleasedCallKeyPrefix, due_time);
 }
 
+// The key of an entry ends with the retention from which its time was computed.
+std::string make_retention_suffix(Duration retention) { return fmt::format("/{}", retention); }
+
+// A key is never reused, because a removed entry stays removed.
 Task<Status> schedule_expiry(NodeContext& context, Catalog& catalog, const pb::Manifest& call,
                              Duration min_delay) {
-  const Timestamp due_time = std::max(context.clock.get_time() + min_delay, call.end() + context.retention);
-  return catalog.put_entry({make_release_key(due_time, call.id()), 1, call.id()});
+  const Duration retention = context.retention;
+  const Timestamp due_time = std::max(context.clock.get_time() + min_delay, call.end() + retention);
+  return catalog.put_entry({fmt::format("{}{:016x}{}", make_due_prefix(due_time),
+                                        context.loop.generate_random(), make_retention_suffix(retention)),
+                            1, call.id()});
 }
 
 }  // namespace
@@ -206,29 +213,43 @@ Task<Status> release_kept_call(NodeContext& context, IndexClient& index, pb::Man
 
 Task<Status> ReleasedCallExpiry::delete_expired_calls() {
   const Timestamp now = context_.clock.get_time();
-  if (now >= reset_time_ + kHour) {
-    reset_time_ = now;
-    cursor_.clear();
-  }
-  while (true) {
+  const Duration retention = context_.retention;
+  // Only such a pass reads the entries that are not due.
+  const bool is_full = now >= reset_time_ + kHour || retention != retention_;
+  const std::string end_key = make_due_prefix(now);
+  if (is_full) cursor_.clear();
+  Status result;
+  for (std::string start_after = cursor_; is_full || start_after < end_key;) {
     CO_ASSIGN_OR_RETURN(const auto entries,
-                        co_await index_.scan_entries(kReleasedCallKeyPrefix, cursor_, kIntentPageSize));
+                        co_await index_.scan_entries(kReleasedCallKeyPrefix, start_after, kIntentPageSize));
+    if (entries.empty()) break;
     std::vector<Task<Status>> tasks;
+    std::string last_due_key = cursor_;
     for (const CatalogEntry& entry : entries) {
-      if (entry.key < make_release_key(now, "")) tasks.push_back(process_entry(entry));
+      const bool is_due = entry.key < end_key;
+      if (is_due) last_due_key = entry.key;
+      if (is_due || (is_full && !entry.key.ends_with(make_retention_suffix(retention))))
+        tasks.push_back(process_entry(entry, is_due));
     }
-    if (tasks.empty()) co_return absl::OkStatus();
     const std::vector<Status> statuses = co_await wait_for_all(context_.loop, std::move(tasks));
-    for (const Status& status : statuses) CO_RETURN_IF_ERROR(status);
-    cursor_ = entries[statuses.size() - 1].key;
+    // One call that fails must not hold up the others.
+    for (const Status& status : statuses) result.Update(status);
+    if (result.ok()) cursor_ = last_due_key;
+    start_after = entries.back().key;
   }
+  CO_RETURN_IF_ERROR(result);
+  if (is_full) reset_time_ = now;
+  retention_ = retention;
+  co_return absl::OkStatus();
 }
 
-Task<Status> ReleasedCallExpiry::process_entry(CatalogEntry entry) {
+Task<Status> ReleasedCallExpiry::process_entry(CatalogEntry entry, bool is_due) {
   CO_ASSIGN_OR_RETURN(const std::vector<pb::Manifest> calls, co_await index_.find_calls(entry.value));
   for (const pb::Manifest& call : calls) {
+    // Before the entry is due, its release can be in progress.
+    if (call.is_kept() && !is_due) co_return absl::OkStatus();
     if (call.is_kept()) continue;
-    // The retention can have been raised.
+    // The retention can have changed.
     const bool is_expired =
         call.state() == pb::Manifest::SEALED && call.end() < context_.get_retention_horizon();
     Status status;

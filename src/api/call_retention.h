@@ -38,13 +38,14 @@ class ReleasedCallExpiry {
   Task<Status> delete_expired_calls();
 
  private:
-  Task<Status> process_entry(CatalogEntry entry);
+  Task<Status> process_entry(CatalogEntry entry, bool is_due);
 
   NodeContext& context_;
   IndexClient& index_;
   HoldReader holds_{context_.loop, index_};
   std::string cursor_;  // Skips the removed entries. An entry can arrive behind it, so it is reset at times.
   Timestamp reset_time_ = 0;
+  Duration retention_ = 0;  // That of the last complete pass.
 };
 
 }  // namespace callcap

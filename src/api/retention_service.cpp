@@ -18,6 +18,12 @@ constexpr Duration kPassIntervalPerAction = 50 * kMillisecond;
 // without a limit.
 constexpr int kMaxQueuedPassConcurrency = 2;
 constexpr Duration kNewActionAge = 10 * kSecond;
+// A node whose work fails again after this time says so in the catalog, and the next node then does the work
+// too.
+constexpr Duration kMinFailureDuration = 3 * kSecond;
+constexpr Duration kFailureEntryRetention = 5 * kSecond;
+
+std::string make_failure_key(const std::string& node) { return "retention-failure/" + node; }
 
 class RetentionService {
  public:
@@ -33,7 +39,12 @@ class RetentionService {
       co_await sleep_for(context_.loop, kPollInterval);
       is_leader_ = co_await is_first_api_node();
       due_jobs_.clear();
-      if (is_leader_) (co_await start_passes()).IgnoreError();
+      if (!is_leader_) {
+        failure_times_.clear();
+        continue;
+      }
+      (co_await start_passes()).IgnoreError();
+      co_await report_failure();
     }
   }
 
@@ -49,9 +60,32 @@ class RetentionService {
       co_await sleep_for(context_.loop, interval);
       if (!is_leader_) continue;
       const Status status = co_await run_step();
+      record_result(&run_step, status);
       if (std::exchange(previous, status).ok() && !status.ok())
         spdlog::warn("cannot apply the retention of single calls yet: {}", get_message(status));
     }
+  }
+
+  // `work` identifies a job or a repeated step.
+  void record_result(const void* work, const Status& status) {
+    if (status.ok()) {
+      failure_times_.erase(work);
+      return;
+    }
+    const Timestamp now = context_.loop.get_monotonic_time();
+    failure_times_.try_emplace(work, TimeRange{now, now}).first->second.end = now;
+  }
+
+  // This node may be the only one that cannot reach some store nodes.
+  Task<> report_failure() {
+    const auto is_lasting = [](const auto& entry) {
+      return entry.second.end - entry.second.start >= kMinFailureDuration;
+    };
+    if (std::ranges::none_of(failure_times_, is_lasting)) co_return;
+    const Timestamp now = context_.clock.get_time();
+    (co_await index_.put_entry(
+         {make_failure_key(context_.name), static_cast<uint64_t>(now), "", now + kFailureEntryRetention}))
+        .IgnoreError();
   }
 
   // If an index node serves the API, no other node does the work, so few nodes probe.
@@ -66,9 +100,14 @@ class RetentionService {
       std::erase_if(nodes, [](const pb::NodeInfo* node) { return !node->is_index(); });
     const auto own = std::ranges::find(nodes, context_.name, &pb::NodeInfo::name);
     if (own == nodes.end()) co_return false;
+    // If two nodes fail, the cause is common to all, and further workers would only repeat their copies.
+    bool has_failing_node = false;
     for (const pb::NodeInfo* node : std::span(nodes.begin(), own)) {
-      if (!context_.peers.is_suspected(node->name()) &&
-          (co_await context_.peers.send_probe(node->name())).ok())
+      if (context_.peers.is_suspected(node->name()) ||
+          !(co_await context_.peers.send_probe(node->name())).ok())
+        continue;
+      if (std::exchange(has_failing_node, true) ||
+          !(co_await index_.get_entry(make_failure_key(node->name()))).ok())
         co_return false;
     }
     co_return true;
@@ -98,7 +137,9 @@ class RetentionService {
     for (int count = runner_count_; count < kMaxQueuedPassConcurrency && !due_jobs_.empty(); ++count)
       context_.loop.spawn_task(run_due_passes(interval));
     std::erase_if(jobs_, [&](const auto& job) {
-      return job.second.due_time != kMaxTimestamp && !ids.contains(job.first);
+      const bool has_ended = job.second.due_time != kMaxTimestamp && !ids.contains(job.first);
+      if (has_ended) failure_times_.erase(&job.second);
+      return has_ended;
     });
     co_return absl::OkStatus();
   }
@@ -111,7 +152,7 @@ class RetentionService {
 
   Task<> run_pass(Job& job, Duration interval) {
     job.due_time = kMaxTimestamp;
-    co_await job.worker->run_pass(interval);
+    record_result(&job, co_await job.worker->run_pass(interval));
     job.due_time = context_.loop.get_monotonic_time() + interval;
   }
 
@@ -121,6 +162,8 @@ class RetentionService {
   bool is_leader_ = false;
   std::map<std::string, Job> jobs_;          // By the id of the action.
   std::multimap<Timestamp, Job*> due_jobs_;  // By Job::due_time. Each poll replaces them.
+  // The monotonic times of the first and last of the consecutive failures of each job or step.
+  std::map<const void*, TimeRange> failure_times_;
   int runner_count_ = 0;
 };
 

@@ -93,6 +93,9 @@ std::string describe_progress(const Action& action, const pb::SubscriberProgress
     text += fmt::format(
         "; unpublished calls of {} {}", fmt::join(progress.lagging_nodes(), ", "),
         action.is_limited_to_plan() ? "were not listed, and will be spared" : "will be erased too");
+  if (progress.awaits_restore())
+    text +=
+        fmt::format("; the index has lost rows, and the calls that a restore returns will be {} too", verb);
   if (action.kind() == Action::HOLD) text += "; the number's future calls will be kept";
   if (!progress.error().empty()) text += "; retrying after an error: " + progress.error();
   return text;
@@ -101,8 +104,8 @@ std::string describe_progress(const Action& action, const pb::SubscriberProgress
 Task<StatusOr<Json>> describe_action(Catalog& catalog, Action action) {
   CO_ASSIGN_OR_RETURN(const pb::SubscriberProgress progress, co_await read_progress(catalog, action));
   // A release stays open for a further pass, which normally finds nothing to do.
-  const bool is_finished =
-      action.is_finished() || (action.kind() == Action::RELEASE && progress.has_full_pass());
+  const bool is_finished = action.is_finished() || progress.awaits_restore() ||
+                           (action.kind() == Action::RELEASE && progress.has_full_pass());
   const char* state = is_finished                     ? "finished"
                       : !progress.has_full_pass()     ? "running"
                       : action.kind() == Action::HOLD ? "holding"
@@ -263,7 +266,7 @@ ApiResult list_holds_and_kept_calls(const ApiRequest& request) {
   });
   for (size_t index = 0; index < items.size(); ++index) {
     RETURN_IF_ERROR(items[index].status());
-    if (actions[index].kind() != Action::RELEASE)
+    if (actions[index].kind() != Action::RELEASE && items[index]->at("state") != "finished")
       body[actions[index].kind() == Action::HOLD ? "holds" : "erasures"].push_back(*items[index]);
   }
   return make_json_response(body);

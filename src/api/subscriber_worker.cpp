@@ -42,30 +42,36 @@ bool has_expiring_block(const NodeContext& context, const pb::Manifest& call) {
 
 }  // namespace
 
-Task<> SubscriberWorker::run_pass(Duration interval) {
-  const bool is_release = action_.kind() == Action::RELEASE;
-  if (is_release && context_.clock.get_time() < next_full_pass_time_) co_return;
-  const bool is_recheck = next_full_pass_time_ != 0;
+Task<Status> SubscriberWorker::run_pass(Duration interval) {
+  const bool is_hold = action_.kind() == Action::HOLD;
+  if (!is_hold && context_.clock.get_time() < next_full_pass_time_) co_return absl::OkStatus();
   if (!progress_) {
-    StatusOr<pb::SubscriberProgress> stored = co_await read_progress(index_, action_);
-    if (!stored.ok()) co_return;
-    progress_ = *std::move(stored);
-    if (action_.kind() == Action::HOLD) progress_->clear_done_count();
+    CO_ASSIGN_OR_RETURN(progress_, co_await read_progress(index_, action_));
+    if (is_hold) progress_->clear_done_count();
   }
-  const Status status = co_await handle_calls(interval);
-  if (absl::IsCancelled(status)) co_return;
+  // A search omits the calls of lost rows, and a restore returns them.
+  StatusOr<uint64_t> loss_digest = 0;
+  if (!is_hold) loss_digest = co_await index_.read_loss_digest();
+  if (loss_digest_ != 0 && loss_digest.value_or(loss_digest_) == loss_digest_) co_return loss_digest.status();
+  Status status = loss_digest.status();
+  if (status.ok()) status = co_await handle_calls(interval);
+  if (absl::IsCancelled(status)) co_return absl::OkStatus();
   progress_->set_error(get_message(status));
-  const bool is_complete = status.ok() && action_.kind() != Action::HOLD &&
-                           progress_->unsealed_count() == 0 && progress_->lagging_nodes().empty();
-  if (!(co_await save_progress()).ok() || !is_complete) co_return;
-  if (is_release && !is_recheck) {
+  const bool is_complete =
+      status.ok() && !is_hold && progress_->unsealed_count() == 0 && progress_->lagging_nodes().empty();
+  progress_->set_awaits_restore(is_complete && *loss_digest != 0);
+  status.Update(co_await save_progress());
+  if (!status.ok() || !is_complete) co_return status;
+  if (action_.kind() == Action::RELEASE && next_full_pass_time_ == 0) {
     next_full_pass_time_ = context_.clock.get_time() + kReleaseRecheckDelay;
-    co_return;
+    co_return status;
   }
+  loss_digest_ = *loss_digest;
+  if (loss_digest_ != 0) co_return status;
   Action finished = action_;
   finished.clear_number();
   finished.set_is_finished(true);
-  (co_await write_action(context_, index_, std::move(finished))).IgnoreError();
+  co_return co_await write_action(context_, index_, std::move(finished));
 }
 
 Task<Status> SubscriberWorker::check_action() {
@@ -108,13 +114,6 @@ Task<Status> SubscriberWorker::load_plan() {
   co_return co_await check_action();
 }
 
-Task<Status> SubscriberWorker::check_planned_calls() {
-  for (const std::string& id : plan_.call_ids()) {
-    if (!done_ids_.contains(id)) CO_RETURN_IF_ERROR((co_await index_.find_calls(id)).status());
-  }
-  co_return absl::OkStatus();
-}
-
 Task<Status> SubscriberWorker::handle_calls(Duration interval) {
   const Timestamp now = context_.clock.get_time();
   const bool is_hold = action_.kind() == Action::HOLD;
@@ -154,7 +153,6 @@ Task<Status> SubscriberWorker::handle_calls(Duration interval) {
   } while (!page.next_page_token.empty());
   CO_RETURN_IF_ERROR(status);
   const bool is_last = pass.unsealed_count() == 0 && lagging_nodes.empty();
-  if (is_erasure && is_last) CO_RETURN_IF_ERROR(co_await check_planned_calls());
   if (is_erasure && (is_last || !has_erased_audit_text_)) {
     CO_RETURN_IF_ERROR(co_await rewrite_audit_subjects(context_.loop, index_, [this](std::string_view text) {
       return erase_number(text, action_.number());

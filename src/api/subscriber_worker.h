@@ -15,7 +15,7 @@ class SubscriberWorker {
 
   // Handles the calls that the index has now, saves the progress, and finishes the action if nothing can
   // follow. The caller repeats it after `interval`.
-  Task<> run_pass(Duration interval);
+  Task<Status> run_pass(Duration interval);
 
  private:
   enum class Outcome : uint8_t { kDone, kSpared, kUncertain, kUnlisted, kMerged, kUnsealed, kIrrelevant };
@@ -32,8 +32,6 @@ class SubscriberWorker {
   // held.
   Task<StatusOr<bool>> write_hold_state(pb::Manifest call, bool is_held);
   Task<Status> load_plan();
-  // Fails while a listed call is in rows that the index has lost, which a search omits and a restore returns.
-  Task<Status> check_planned_calls();
   // Returns kDone if the plan lists `call` for erasure, and kUnlisted if it does not have it.
   Task<StatusOr<Outcome>> find_planned_outcome(const pb::Manifest& call);
   Task<StatusOr<std::vector<std::string>>> list_lagging_nodes();
@@ -57,6 +55,7 @@ class SubscriberWorker {
   std::set<std::string> done_ids_;
   Timestamp recent_start_ = 0;
   Timestamp next_full_pass_time_ = 0;
+  uint64_t loss_digest_ = 0;  // Before the last complete pass, if it has left the action open for a restore.
   bool has_erased_audit_text_ = false;
 };
 

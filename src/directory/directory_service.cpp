@@ -18,8 +18,6 @@ namespace {
 constexpr size_t kMaxPageEntryCount = 1000;
 constexpr size_t kMaxPageSize = size_t{4} << 20;
 
-std::string make_slice_prefix(int64_t slice) { return fmt::format("{}{:016x}/", kQuestionKeyPrefix, slice); }
-
 pb::CallIdNodes list_leg_nodes(const pb::ReadRowsResponse& rows) {
   pb::CallIdNodes result;
   result.set_is_incomplete(!rows.next_key().empty());
@@ -65,15 +63,15 @@ Task<StatusOr<pb::Empty>> store_questions(NodeContext& context, Catalog& catalog
   CatalogEntry entry{.value = batch.SerializeAsString(),
                      .expires_at = context.clock.get_time() + kMaxPartitionDuration};
   entry.key =
-      fmt::format("{}{:016x}", make_slice_prefix(batch.slice()), hash_text(entry.value, context.hash_key));
+      fmt::format("{}{:016x}", make_question_prefix(batch.slice()), hash_text(entry.value, context.hash_key));
   CO_RETURN_IF_ERROR(co_await catalog.put_entry(std::move(entry)));
   co_return pb::Empty();
 }
 
 Task<StatusOr<pb::ReadQuestionsResponse>> read_questions(Catalog& catalog, pb::ReadQuestionsRequest request) {
   CO_ASSIGN_OR_RETURN(const std::vector<CatalogEntry> entries,
-                      co_await catalog.scan_entries(make_slice_prefix(request.slice()), request.page_token(),
-                                                    kMaxPageEntryCount));
+                      co_await catalog.scan_entries(make_question_prefix(request.slice()),
+                                                    request.page_token(), kMaxPageEntryCount));
   pb::ReadQuestionsResponse response;
   size_t size = 0;
   for (const CatalogEntry& entry : entries) {

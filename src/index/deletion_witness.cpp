@@ -131,7 +131,8 @@ Task<StatusOr<pb::DeletionLogBatch>> answer_append(NodeContext& context, Deletio
   }
   size_t untrusted_count = 0;
   if (!entries.empty() && needs_signatures) {
-    const std::set<std::string> endorsed_signers = log.get_endorsed_signers();
+    // The log can change while the worker runs.
+    std::set<std::string> endorsed_signers = log.get_endorsed_signers();
     CO_ASSIGN_OR_RETURN(untrusted_count, co_await run_in_worker(context.loop, WorkerPool::kDisk, [&] {
                           return remove_unsigned_entries(*credentials, batch.supplier(), endorsed_signers,
                                                          entries);

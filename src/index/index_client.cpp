@@ -11,6 +11,7 @@
 #include "index/call_statistics.h"
 #include "index/deletion_witness.h"
 #include "index/loss_answers.h"
+#include "index/question_eraser.h"
 #include "index/row_losses.h"
 #include "index/rpc_methods.h"
 #include "index/search_terms.h"
@@ -141,6 +142,10 @@ class QuorumIndexClient : public IndexClient {
     return read_call_statistics(context_, quorum_, std::move(query));
   }
 
+  Task<StatusOr<uint64_t>> read_loss_digest() override {
+    return callcap::read_loss_digest(context_, quorum_);
+  }
+
   bool is_likely_available(const std::string& key) override {
     return get_row_shards(make_catalog_key(key)) & quorum_.predict_available_shards();
   }
@@ -191,10 +196,12 @@ class QuorumIndexClient : public IndexClient {
                         co_await read_calls({from_proto(manifest.legs(0).id())}, manifest.start()));
     std::vector<pb::Record> tombstones;
     std::set<LegId> withholding_legs;
+    std::vector<LegScope> legs;
     for (const EvaluatedCall& call : calls) {
       std::ranges::move(make_tombstones(call.legs, call.record_range.start, call.deletion_end),
                         std::back_inserter(tombstones));
       for (const LegScope& leg : call.legs) {
+        legs.push_back(leg);
         if (!leg.withheld_ranges.empty()) withholding_legs.insert(leg.id);
       }
     }
@@ -205,6 +212,9 @@ class QuorumIndexClient : public IndexClient {
     co_await erase_withheld_packets(context_, quorum_, std::move(withholding_legs), {});
     if (const Status status = co_await release_kept_blocks(calls); !status.ok())
       spdlog::warn("cannot free the space of the deleted call {}: {}", manifest.id(), get_message(status));
+    if (const Status status = co_await erase_questions(context_, *this, std::move(legs)); !status.ok())
+      spdlog::warn("the questions of the deleted call {} stay until they expire: {}", manifest.id(),
+                   get_message(status));
     co_return write_status;
   }
 

@@ -74,6 +74,8 @@ class IndexClient : public Catalog {
   virtual Task<StatusOr<ExportPage>> export_calls(ExportQuery query) = 0;
   virtual Task<StatusOr<Statistics>> read_statistics(StatisticsQuery query) = 0;
   virtual Task<StatusOr<std::vector<NodeCoverage>>> get_coverage() = 0;
+  // See read_loss_digest in loss_answers.h.
+  virtual Task<StatusOr<uint64_t>> read_loss_digest() { co_return 0; }
   // False if the shard of the catalog entry `key` seems to have no quorum. A hint for choosing among keys.
   virtual bool is_likely_available(const std::string& /*key*/) { return true; }
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/hash.h"
+#include "index/row_losses.h"
 #include "manifest/manifest_id.h"
 #include "manifest/timeouts.h"
 #include "records/conversions.h"
@@ -83,6 +85,22 @@ std::optional<pb::ManifestGap> find_late_row_loss(const RowSet& legs, const Call
 
 std::string make_keep_marker_key(const LegId& leg) {
   return fmt::format("{}{:016x}", kKeepMarkerKeyPrefix, leg.call_id_hash);
+}
+
+Task<StatusOr<uint64_t>> read_loss_digest(NodeContext& context, QuorumClient& quorum) {
+  std::vector<std::string> keys;
+  for (size_t shard = 0; shard < kShardCount; ++shard) keys.push_back(make_loss_key(shard));
+  RowSet rows = co_await quorum.read_keys(keys);
+  CO_RETURN_IF_ERROR(rows.failures.error);
+  const TimeRange retained = {std::max(context.get_retention_horizon(), rows.retention_horizon),
+                              kMaxTimestamp};
+  uint64_t digest = 0;
+  for (size_t shard = 0; shard < kShardCount; ++shard) {
+    const std::string& values = rows.rows[keys[shard]].values;
+    if (!find_lost_times(values, get_shard_positions(shard)).get_intersection(retained).is_empty())
+      digest = hash_text(values, digest);
+  }
+  co_return digest;
 }
 
 Task<Status> confirm_absence(NodeContext& context, QuorumClient& quorum, std::string identifier) {

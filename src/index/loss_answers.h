@@ -36,6 +36,10 @@ std::optional<pb::ManifestGap> find_late_row_loss(const RowSet& legs, const Call
 // kept.
 std::string make_keep_marker_key(const LegId& leg);
 
+// Returns 0 unless the index may have lost rows within the retention. A restore of such rows changes the
+// result.
+Task<StatusOr<uint64_t>> read_loss_digest(NodeContext& context, QuorumClient& quorum);
+
 // For a lookup of `identifier` that found no call. Returns Unavailable if the index may have lost one.
 Task<Status> confirm_absence(NodeContext& context, QuorumClient& quorum, std::string identifier);
 

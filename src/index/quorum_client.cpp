@@ -76,6 +76,7 @@ std::set<std::string> list_loss_keys(const std::vector<std::string>& keys) {
     if (get_table(key) == Table::kLegs)
       loss_keys.insert(make_loss_key(get_shard(parse_leg_key(key).call_id_hash)));
   }
+  for (const std::string& key : keys) loss_keys.erase(key);
   return loss_keys;
 }
 

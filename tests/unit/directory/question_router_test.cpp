@@ -1,7 +1,6 @@
 #include "directory/question_router.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "base/directory_name.h"
 #include "base/partition_limit.h"
@@ -287,23 +286,41 @@ TEST_F(QuestionRouterTest, OnlyFinalQuestionsAreStoredAndTheyAreErasedLongBefore
   EXPECT_EQ(count_stored_batches(), 0);
 }
 
-TEST_F(QuestionRouterTest, KnownIssueQuestionOfADeletedCallStays) {
+// The parameter is true if a sniffer is cut off, which may have the deleted leg's parent.
+class DeletedQuestionTest : public QuestionRouterTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(DeletedQuestionTest, DeletionErasesOnlyItsCallsQuestionOnceNoSnifferNeedsIt) {
   start_cluster();
-  const TestLeg leg = make_leg("returned");
-  publish_record("asker", leg.make_state("asker", 0, leg.start + kSecond));
-  pb::SignalingItem item;
-  *item.mutable_returned_invite()->mutable_leg() = to_proto(leg.get_id());
-  ask_for_leg(item.SerializeAsString());
+  cluster->set_node_isolated("holder", GetParam());
+  cluster->run_for(kSecond);
+  const std::array legs = {make_leg("deleted"), make_leg("remaining")};
+  for (const TestLeg& leg : legs) {
+    publish_record("asker", leg.make_state("asker", 0, leg.start + kSecond));
+    pb::SignalingItem item;
+    *item.mutable_returned_invite()->mutable_leg() = to_proto(leg.get_id());
+    ask_for_leg(item.SerializeAsString());
+  }
   cluster->run_for(kMinute);
   ASSERT_EQ(count_stored_batches(), 3);
   SimulatedNode& node = cluster->get_node("index1");
   IndexClient& index = *node.get_roles<IndexProcess>()->client;
-  const pb::Manifest call = node.run_task(index.find_calls(leg.call_id)).value().at(0);
-  ASSERT_EQ(node.run_task(index.delete_call(call)), absl::OkStatus());
-  cluster->run_for(5 * kMinute);
-  const size_t batch_count = count_stored_batches();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(batch_count, 0), "batch_count");
+  const auto delete_call = [&](const TestLeg& leg) {
+    const pb::Manifest call = node.run_task(index.find_calls(leg.call_id)).value().at(0);
+    ASSERT_EQ(node.run_task(index.delete_call(call)), absl::OkStatus());
+    cluster->run_for(5 * kMinute);
+  };
+  delete_call(legs[0]);
+  const std::vector<CatalogEntry> entries =
+      node.run_task(index.scan_entries(kQuestionKeyPrefix, "", 10)).value();
+  ASSERT_EQ(entries.size(), 1);
+  EXPECT_EQ(entries[0].value.find(to_proto(legs[0].get_id()).SerializeAsString()) != std::string::npos,
+            GetParam());
+  EXPECT_THAT(entries[0].value, testing::HasSubstr(to_proto(legs[1].get_id()).SerializeAsString()));
+  delete_call(legs[1]);
+  EXPECT_EQ(count_stored_batches(), GetParam() ? 3 : 0);
 }
+
+INSTANTIATE_TEST_SUITE_P(Partitions, DeletedQuestionTest, testing::Bool());
 
 TEST_F(QuestionRouterTest, StoredQuestionsHaveNoCallIdTagNumberOrAddress) {
   start_cluster();

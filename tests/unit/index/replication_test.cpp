@@ -1,3 +1,4 @@
+#include "index/deletion_witness.h"
 #include "index/disk_verification.h"
 #include "index/quorum_client.h"
 #include "index/row.h"
@@ -296,7 +297,7 @@ TEST_F(WitnessTest, WriteFindsOneOutsideALargeDomainWithStalledDisks) {
 
 TEST_F(OldDiskTest, WaitsForTheOnlyWitnessOfADeletion) {
   start_with_isolated_nodes({"index3", "proxy", "client"});
-  ASSERT_EQ(delete_call_through("index1"), absl::OkStatus());
+  ASSERT_TRUE(is_log_error(delete_call_through("index1")));
   get_node("relay").lose_power();
   restore_old_disk();
   expect_unavailable();
@@ -309,7 +310,7 @@ TEST_F(OldDiskTest, WaitsForTheOnlyWitnessOfADeletion) {
 
 TEST_F(OldDiskTest, ClientRemembersItsDeletionAcrossAPowerFailure) {
   start_with_isolated_nodes({"index3", "proxy", "relay"});
-  ASSERT_EQ(delete_call_through("client"), absl::OkStatus());
+  ASSERT_TRUE(is_log_error(delete_call_through("client")));
   get_node("client").lose_power();
   get_node("client").start_process();
   restore_old_disk();

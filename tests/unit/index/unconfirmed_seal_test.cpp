@@ -1,3 +1,4 @@
+#include "index/deletion_witness.h"
 #include "index/quorum_client.h"
 #include "unit/index/index_fixture.h"
 
@@ -115,7 +116,8 @@ TEST_F(UnconfirmedSealTest, SealThatClientsHaveSeenIsRevokedAndKeepsItsPackets) 
 TEST_F(UnconfirmedSealTest, RevokedCallStaysKept) {
   const pb::Manifest sealed_call = find_call("call");
   const std::vector<pb::Record> fragments(sealed_call.fragments().begin(), sealed_call.fragments().end());
-  ASSERT_TRUE(run_task(get_client().keep_call(sealed_call, fragments)).ok());
+  // Two of the three observers are isolated.
+  ASSERT_TRUE(is_log_error(run_task(get_client().keep_call(sealed_call, fragments))));
   set_isolated(false);
   publish_media(kMinute);
   const pb::Manifest call = find_call("call");
@@ -124,7 +126,7 @@ TEST_F(UnconfirmedSealTest, RevokedCallStaysKept) {
 }
 
 TEST_F(UnconfirmedSealTest, DeletedCallDoesNotReturnWithItsLaterActivity) {
-  ASSERT_TRUE(run_task(get_client().delete_call(find_call("call"))).ok());
+  ASSERT_TRUE(is_log_error(run_task(get_client().delete_call(find_call("call")))));
   set_isolated(false);
   publish_media(kMinute);
   EXPECT_THAT(find_calls("call").value(), testing::IsEmpty());

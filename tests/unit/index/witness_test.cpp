@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "cluster/maintenance.h"
+#include "index/deletion_witness.h"
 #include "index/shard_layout.h"
 #include "index/witness_choice.h"
 #include "unit/index/fleet_fixture.h"
@@ -140,7 +141,7 @@ TEST_F(FixedWitnessTest, OldDiskIsRefusedByTheWitnessesThatItNamesAfterTheyWereR
     cluster->run_for(30 * kSecond);
   }
   const std::vector<std::string> new_witnesses = list_idle_witnesses("index2");
-  ASSERT_EQ(run_task(get_client().delete_call(manifest)), absl::OkStatus());
+  ASSERT_TRUE(is_log_error(run_task(get_client().delete_call(manifest))));
 
   get_node("index1").lose_power();
   for (const std::string& name : new_witnesses) get_node(name).lose_power();
@@ -164,8 +165,7 @@ TEST_F(FixedWitnessTest, WitnessWithAnEmptyDiskVouchesForNoOldDisk) {
   set_partition(isolated_nodes, true);
   const SimulatedDisk::Snapshot old_disk = get_node("index2").get_disk().take_snapshot();
   SimulatedNode& writer = get_node("index1");
-  ASSERT_EQ(writer.run_task(make_index_client(writer.get_context())->delete_call(manifest)),
-            absl::OkStatus());
+  ASSERT_TRUE(is_log_error(writer.run_task(make_index_client(writer.get_context())->delete_call(manifest))));
   writer.lose_power();
   restart_with_disk("relay", {});
   restart_with_disk("index2", old_disk);

@@ -3,6 +3,8 @@
 
 #include <gtest/gtest-spi.h>
 
+#include "api/call_retention.h"
+#include "runtime/synchronization.h"
 #include "unit/node/kept_call_fixture.h"
 
 namespace callcap::testing {
@@ -11,9 +13,18 @@ namespace {
 using NodeKnownIssueTest = KeptCallFixture;
 
 TEST_F(NodeKnownIssueTest, SpaceOfAKeepWhoseNodeCrashedIsNeverFreed) {
-  StoreClient& store = get_roles(get_api_node()).get_store_client();
-  const pb::BlockLocation location = find_calls("first").at(0).fragments(0).fragment().location();
-  ASSERT_TRUE(get_node(get_api_node()).run_task(store.keep_block(location)).ok());
+  SimulatedNode& node = get_node("index1");
+  const size_t previous_count = count_chunks();
+  start_task(node.get_context().loop,
+             copy_and_keep_call(node.get_context(), get_roles("index1").get_index_client(),
+                                get_roles("index1").get_store_client(), find_calls("first").at(0)));
+  // The node crashes once the other holders have synced the copies, and before a record names them.
+  while (count_chunks() == previous_count) cluster->run_for(kMillisecond / 10);
+  node.set_paused(true);
+  cluster->run_for(kSecond);
+  reboot_node("index1");
+  cluster->run_for(kMinute);
+  ASSERT_FALSE(find_calls("first").at(0).is_kept());
   keep_call("first");
   delete_call("first");
   const size_t chunk_count = count_chunks();

@@ -1,4 +1,5 @@
 #include "api/call_retention.h"
+#include "api/retention_service.h"
 #include "api/subscriber_worker.h"
 #include "unit/node/kept_call_fixture.h"
 
@@ -33,22 +34,22 @@ class SubscriberActionTest : public KeptCallFixture {
   }
 
   // Makes a pass, and another after each of `delays`.
-  Task<bool> run_worker(std::string node, Action action, std::vector<Duration> delays = {}) {
+  Task<Status> run_worker(std::string node, Action action, std::vector<Duration> delays = {}) {
     NodeContext& context = get_node(node).get_context();
     SubscriberWorker worker(context, get_roles(node).get_index_client(), get_roles(node).get_store_client(),
                             action);
-    co_await worker.run_pass(2 * kSecond);
+    Status status = co_await worker.run_pass(2 * kSecond);
     for (const Duration delay : delays) {
       co_await sleep_for(context.loop, delay);
-      co_await worker.run_pass(2 * kSecond);
+      status = co_await worker.run_pass(2 * kSecond);
     }
-    co_return true;
+    co_return status;
   }
 
   // Returns the duration of the pass.
   Duration run_pass(const std::string& node, const Action& action) {
     const Timestamp start = cluster->get_time();
-    get_node(node).run_task(run_worker(node, action));
+    get_node(node).run_task(run_worker(node, action)).IgnoreError();
     return cluster->get_time() - start;
   }
 
@@ -175,6 +176,47 @@ class LongRetentionHoldTest : public SubscriberActionTest {
  protected:
   LongRetentionHoldTest() : SubscriberActionTest(kDay) {}
 };
+
+TEST_F(LongRetentionHoldTest, ReleasedCallExpiresWithALoweredRetention) {
+  const Action hold = add_action(kCaller);
+  run_pass("index1", hold);
+  run_pass("index1", store_action(hold, Action::RELEASE));
+  SimulatedNode& node = get_node("index3");
+  ReleasedCallExpiry expiry(node.get_context(), get_roles("index3").get_index_client());
+  for (const Duration retention : {kDay, 2 * kDay, kDay, 5 * kMinute}) {
+    EXPECT_EQ(find_calls("first").size(), 1);
+    cluster->run_for(2 * kMinute);
+    node.get_context().retention = retention;
+    EXPECT_EQ(node.run_task(expiry.delete_expired_calls()), absl::OkStatus());
+  }
+  EXPECT_EQ(find_calls("first").size(), 0);
+}
+
+TEST_F(LongRetentionHoldTest, NextNodeKeepsTheCallsThatTheFirstCannotCopy) {
+  class UnreachableStore : public StoreClient {
+    Task<StatusOr<pb::BlockLocation>> write_fragment(uint64_t, int64_t, SerializedFragment,
+                                                     FragmentOrigin) override {
+      co_return absl::UnavailableError("no store node is reachable");
+    }
+    Task<StatusOr<SharedBytes>> read_block(pb::BlockLocation /*location*/) override {
+      co_return absl::UnavailableError("no store node is reachable");
+    }
+    Task<StatusOr<pb::BlockLocation>> keep_block(pb::BlockLocation /*location*/) override {
+      co_return absl::UnavailableError("no store node is reachable");
+    }
+    bool is_storage_full() const override { return false; }
+  };
+  static UnreachableStore unreachable_store;
+  for (const std::string name : {"index1", "index2", "index3"}) {
+    NodeContext& context = get_node(name).get_context();
+    context.loop.spawn_task(
+        run_retention_service(context, get_roles(name).get_index_client(),
+                              name == "index1" ? unreachable_store : get_roles(name).get_store_client()));
+  }
+  add_action(kCaller);
+  cluster->run_for(15 * kSecond);
+  EXPECT_TRUE(find_calls("first").at(0).is_kept());
+}
 
 TEST_F(LongRetentionHoldTest, HoldFindsAnOldCallWithinSecondsOfItsPublication) {
   start_worker("index1", add_action(kCaller), std::vector(400, 2 * kSecond));
