@@ -14,6 +14,7 @@ constexpr size_t kMaxConcurrentCallCount = 16;
 }  // namespace
 
 Task<Status> FindingRetention::extend_sealed_calls() {
+  if (!context_.recording_rules) co_return absl::OkStatus();
   const std::vector<pb::Rule> rules =
       (co_await context_.recording_rules->wait_for_rules(context_.clock.get_time()))->get_finding_rules();
   ExportQuery query{.start_range = {kMaxTimestamp, 0}, .follows = true, .page_size = kPageSize};

@@ -581,6 +581,7 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
       add_kept_block(record->fragment(), result.kept_blocks);
     if (is_kept) list_unkept_records(call, result);
     if (is_expired) expire_unkept_fragments(call, arena);
+    if (is_kept && !is_expired) remove_released_copies(call);
     expire_restored_fragments(call, arena);
     for (const CallLeg& leg : call.legs) result.legs.push_back(make_leg_scope(leg));
     result.call_records = list_call_versions(call);

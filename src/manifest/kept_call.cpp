@@ -63,6 +63,24 @@ std::vector<pb::Record> make_expired_hop_gaps(const Call& call, const CallLeg& l
   return gaps;
 }
 
+// Returns the fragment records with packets that no kept fragment has or, without `by_kept`, no other one.
+std::set<const pb::Record*> find_uncovered_fragments(const Call& call, bool by_kept) {
+  const std::vector<const pb::Record*> fragments = call.get_records(pb::Record::kFragment);
+  PacketIndexes covered_tracks;
+  for (const pb::Record* record : fragments) {
+    if (record->fragment().is_kept() == by_kept) add_tracks(*record, covered_tracks);
+  }
+  std::set<const pb::Record*> uncovered_fragments;
+  for (const pb::Record* record : fragments) {
+    PacketIndexes tracks;
+    add_tracks(*record, tracks);
+    for (auto& [id, indexes] : tracks) indexes.remove_ranges(covered_tracks[id]);
+    if (std::ranges::any_of(tracks, [](const auto& track) { return !track.second.is_empty(); }))
+      uncovered_fragments.insert(record);
+  }
+  return uncovered_fragments;
+}
+
 }  // namespace
 
 void set_keep_state(const Call& call, pb::Manifest& manifest) {
@@ -82,20 +100,19 @@ void set_keep_state(const Call& call, pb::Manifest& manifest) {
 }
 
 std::set<const pb::Record*> find_unkept_fragments(const Call& call) {
-  const std::vector<const pb::Record*> fragments = call.get_records(pb::Record::kFragment);
-  PacketIndexes kept_tracks;
-  for (const pb::Record* record : fragments) {
-    if (record->fragment().is_kept()) add_tracks(*record, kept_tracks);
+  return find_uncovered_fragments(call, /*by_kept=*/true);
+}
+
+void remove_released_copies(Call& call) {
+  pb::Manifest state;
+  set_keep_state(call, state);
+  if (!state.has_keep_state() || state.is_kept()) return;
+  const std::set<const pb::Record*> needed_copies = find_uncovered_fragments(call, /*by_kept=*/false);
+  for (CallLeg& leg : call.legs) {
+    std::erase_if(leg.records, [&](const pb::Record* record) {
+      return record->fragment().is_kept() && !needed_copies.contains(record);
+    });
   }
-  std::set<const pb::Record*> unkept_fragments;
-  for (const pb::Record* record : fragments) {
-    PacketIndexes tracks;
-    add_tracks(*record, tracks);
-    for (auto& [id, indexes] : tracks) indexes.remove_ranges(kept_tracks[id]);
-    if (std::ranges::any_of(tracks, [](const auto& track) { return !track.second.is_empty(); }))
-      unkept_fragments.insert(record);
-  }
-  return unkept_fragments;
 }
 
 void expire_unkept_fragments(Call& call, google::protobuf::Arena& arena) {

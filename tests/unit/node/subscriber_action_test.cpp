@@ -192,6 +192,23 @@ TEST_F(LongRetentionHoldTest, ReleasedCallExpiresWithALoweredRetention) {
   EXPECT_EQ(find_calls("first").size(), 0);
 }
 
+TEST_F(LongRetentionHoldTest, ReleasedCallIsReadFromItsOriginalBlocks) {
+  const auto count_copies = [this] {
+    return std::ranges::count_if(find_calls("first").at(0).fragments(),
+                                 [](const pb::Record& record) { return record.fragment().is_kept(); });
+  };
+  const std::string revision = find_calls("first").at(0).revision();
+  for (int round = 0; round < 2; ++round) {
+    const Action hold = add_action(kCaller);
+    run_pass("index1", hold);
+    EXPECT_GT(count_copies(), 0);
+    run_pass("index1", store_action(hold, Action::RELEASE));
+    EXPECT_EQ(count_copies(), 0);
+    EXPECT_EQ(find_calls("first").at(0).revision(), revision);
+    expect_readable_blocks("first");
+  }
+}
+
 TEST_F(LongRetentionHoldTest, NextNodeKeepsTheCallsThatTheFirstCannotCopy) {
   class UnreachableStore : public StoreClient {
     Task<StatusOr<pb::BlockLocation>> write_fragment(uint64_t, int64_t, SerializedFragment,
