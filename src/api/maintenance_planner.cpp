@@ -48,6 +48,8 @@ Task<> wait_for_propagation(NodeContext& context) {
 // True if the assessment of `node` relied on no node that is in maintenance in `view`.
 bool is_assessment_current(const StopAssessment& assessment, const std::string& node, const ClusterView& view,
                            Timestamp now) {
+  // Two changes can be the start and the end of a window, in which a node has lost its disk.
+  if (view.get_state().maintenance().epoch() > assessment.maintenance_epoch + 1) return false;
   return std::ranges::all_of(view.get_state().maintenance().entries(), [&](const auto& entry) {
     return entry.node() == node || assessment.stopped_nodes.contains(entry.node()) ||
            !find_maintenance_window(view, entry.node(), now);

@@ -39,7 +39,9 @@ class StopAssessor {
       if (!status.ok()) continue;
       statuses_[info.name()] = &*status;
       if (has_alert(*status, "index_storage_failed")) availability_.stale_replicas.insert(info.name());
+      if (status->has_witnesses()) availability_.witnesses[info.name()] = status->witnesses();
     }
+    assessment_.maintenance_epoch = view_.get_state().maintenance().epoch();
     assessment_.stopped_nodes = availability_.stopped_nodes;
     assessment_.stopped_nodes.erase(node.name());
     availability_.stopped_nodes.insert(node.name());
@@ -158,15 +160,15 @@ class StopAssessor {
                             responses[index]->blocking_nodes().end());
     }
     const auto is_checked = [&](const pb::ShardReplicas& shard) {
-      return std::ranges::any_of(shard.nodes(),
-                                 [&](const auto& name) { return answering_replicas.contains(name); });
+      const auto has_answer = [&](const auto& name) { return answering_replicas.contains(name); };
+      return 2 * std::ranges::count_if(shard.nodes(), has_answer) > shard.nodes_size();
     };
     if (unreadable_count > 0) {
       add_risk(fmt::format(
           "at least {} segments would be unreadable; their other unavailable holders: {}", unreadable_count,
           blocking_nodes.empty() ? "none" : fmt::to_string(fmt::join(blocking_nodes, ", "))));
     } else if (!std::ranges::all_of(view_.get_shard_map().shards(), is_checked)) {
-      add_risk("its segments cannot be checked, because no replica of some index shard answers");
+      add_risk("its segments cannot be checked, because too few replicas of some index shard answer");
     }
   }
 

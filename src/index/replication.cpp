@@ -537,6 +537,19 @@ std::string Replication::describe_catch_up(int shard_count) const {
   return message;
 }
 
+void Replication::report_witnesses(pb::NodeStatus& status) const {
+  const pb::NodeStatus::Witnesses& witnesses = *status.mutable_witnesses() = witnesses_.get_status();
+  if (std::cmp_greater_equal(witnesses.nodes_size(), witnesses.write_quorum()) ||
+      !requires_witnesses(*context_.membership.get_view()))
+    return;
+  for (const auto& [name, peer] : peers_) {
+    if (peer.state || !(replica_.get_layout()->get_shards(name) & replica_.get_current_shards())) continue;
+    raise_alert(status, "index_unavailable",
+                fmt::format("the index replica cannot write without {}, because it needs {} witnesses and {} answer",
+                            name, witnesses.write_quorum(), witnesses.nodes_size()));
+  }
+}
+
 void Replication::report_status(pb::NodeStatus& status) const {
   const std::shared_ptr<const ShardLayout> layout = replica_.get_layout();
   const int pending_count = std::popcount(replica_.get_assigned_shards() & ~replica_.get_current_shards());
@@ -590,6 +603,7 @@ void Replication::report_status(pb::NodeStatus& status) const {
           fmt::format("the index replica has not been compared with {} for {} s", name, peer_lag / kSecond));
     }
   }
+  report_witnesses(status);
   deletion_replay_.report_status(status);
   uint64_t repaired_row_count = 0;
   for (const auto& [name, peer] : peers_) repaired_row_count += peer.repair.get_repaired_row_count();

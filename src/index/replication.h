@@ -64,6 +64,7 @@ class Replication {
   bool has_copied_from_predecessor(ShardMask shard) const;
   bool is_disk_latest(const pb::ShardReplicas& replicas, const std::string& unreachable_node) const;
   bool is_disk_witnessed() const;
+  void report_witnesses(pb::NodeStatus& status) const;
   std::string describe_catch_up(int shard_count) const;
   void initialize_complete_time(size_t shard);
   void update_shard_states();

@@ -102,6 +102,16 @@ Task<Status> WitnessGroup::confirm_marks() {
                                            fmt::join(current_.nodes(), ", ")));
 }
 
+pb::NodeStatus::Witnesses WitnessGroup::get_status() const {
+  pb::NodeStatus::Witnesses witnesses;
+  witnesses.set_write_quorum(current_.write_quorum());
+  for (const std::string& name : current_.nodes()) {
+    const auto target = targets_.find(name);
+    if (target == targets_.end() || target->second.failure_time == kMaxTimestamp) witnesses.add_nodes(name);
+  }
+  return witnesses;
+}
+
 WitnessGroup::Choice WitnessGroup::choose_witnesses() {
   if (const auto view = context_.membership.get_view(); std::exchange(ranked_view_, view) != view) {
     ranked_nodes_.clear();

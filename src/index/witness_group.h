@@ -23,6 +23,7 @@ class WitnessGroup {
   Task<> maintain_witnesses();
   // Returns once a quorum of the witnesses has saved the replica's present marks.
   Task<Status> confirm_marks();
+  pb::NodeStatus::Witnesses get_status() const;
 
  private:
   // A node to which marks are sent. Each round has the marks of its start, or later ones.

@@ -7,8 +7,6 @@
 namespace callcap {
 namespace {
 
-constexpr RpcMethod<pb::Empty, pb::WriteMarks> kGetWriteMarks{"index.get_write_marks"};
-constexpr RpcMethod<pb::WriteMarks, pb::Empty> kStoreWriteMarks{"index.store_write_marks"};
 constexpr char kMarksPath[] = "cluster/write-marks";
 constexpr uint32_t kMarksFormatVersion = 1;
 constexpr Duration kSaveInterval = 5 * kSecond;

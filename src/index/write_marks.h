@@ -9,6 +9,9 @@ namespace callcap {
 
 struct TlsFiles;
 
+inline constexpr RpcMethod<pb::Empty, pb::WriteMarks> kGetWriteMarks{"index.get_write_marks"};
+inline constexpr RpcMethod<pb::WriteMarks, pb::Empty> kStoreWriteMarks{"index.store_write_marks"};
+
 // `state` is from a response of `replica`.
 void record_write_mark(NodeContext& context, const std::string& replica, const pb::ReplicaState& state);
 // Returns the value of WriteRowsRequest.known_write_mark.

@@ -11,6 +11,7 @@
 #include "index/row.h"
 #include "index/rpc_methods.h"
 #include "index/segment_check.h"
+#include "index/write_marks.h"
 #include "index/write_permission.h"
 #include "rules/rule_store.h"
 #include "sniffer/rpc_methods.h"
@@ -81,13 +82,21 @@ bool holds_shard(const pb::ShardMap& map, const std::string& node) {
 
 bool is_segment_key(std::string_view key) { return key.starts_with(make_catalog_key(kSegmentKeyPrefix)); }
 
-// A decommissioned node writes nothing. It follows its peers until its shards have moved, and verifies that
-// they have its shards and chunks before it erases them.
+bool has_only_own_marks(const Message& request) {
+  const auto marks = parse_message<pb::WriteMarks>(request.body);
+  return std::ranges::all_of(marks.marks(), [&](const auto& entry) {
+    return entry.first == request.peer_name || entry.first == make_witnessed_mark_key(request.peer_name);
+  });
+}
+
+// A decommissioned node writes no data. It remains a replica, with its witnesses, until its shards have moved,
+// and verifies that its peers have its shards and chunks before it erases them.
 bool is_part_of_handover(std::string_view method, const Message& request, const pb::ShardMap& map) {
   if (method == kExchangeState.name)
     return parse_message<pb::ExchangeStateRequest>(request.body).shard_map().epoch() <= map.epoch();
-  if (method == kListDigests.name || method == kReadDeletionLog.name)
+  if (method == kListDigests.name || method == kReadDeletionLog.name || method == kGetWriteMarks.name)
     return holds_shard(map, request.peer_name);
+  if (method == kStoreWriteMarks.name) return holds_shard(map, request.peer_name) && has_only_own_marks(request);
   if (method != kReadRows.name) return method == kCheckChunks.name;
   const pb::RowSelection selection = parse_message<pb::ReadRowsRequest>(request.body).selection();
   return holds_shard(map, request.peer_name) ||

@@ -3,24 +3,20 @@
 #include <spdlog/spdlog.h>
 
 #include "base/address.h"
+#include "cluster/directory_owner.h"
 #include "cluster/synchronized_clock.h"
 
 namespace callcap {
 namespace {
 
 // Releases up to 0.3.0 wrote only the first.
-constexpr const char* kIdentityPaths[] = {"cluster/identity", "cluster/identity-copy"};
-constexpr uint32_t kIdentityFormatVersion = 1;
+constexpr const char* kIdentityPaths[] = {kIdentityPath, "cluster/identity-copy"};
 constexpr Duration kProbeTimeout = 2 * kSecond;
-
-std::string format_identity(const NodeOptions& options, uint64_t cluster_id) {
-  return fmt::format("node '{}' of cluster {:016x}", options.name, cluster_id);
-}
 
 }  // namespace
 
 StatusOr<bool> check_identity(Disk& disk, const NodeOptions& options, uint64_t cluster_id) {
-  const std::string identity = format_identity(options, cluster_id);
+  const std::string identity = format_directory_owner(options.name, cluster_id);
   const std::string directory = "--data-directory " + options.data_directory.string();
   bool is_used = false;
   for (const char* path : kIdentityPaths) {
@@ -42,7 +38,7 @@ StatusOr<bool> check_identity(Disk& disk, const NodeOptions& options, uint64_t c
 
 // One copy suffices, so that a node can start on a full disk.
 Status save_identity(Disk& disk, const NodeOptions& options, uint64_t cluster_id) {
-  const std::string identity = format_identity(options, cluster_id);
+  const std::string identity = format_directory_owner(options.name, cluster_id);
   Status status;
   bool has_copy = false;
   for (const char* path : kIdentityPaths) {

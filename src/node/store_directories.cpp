@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "runtime/posix_disk.h"
+#include "store/segment.h"
 
 namespace callcap {
 namespace {
@@ -16,6 +17,13 @@ bool is_same_directory(const Path& left, const Path& right) {
   const auto normalize = [](const Path& path) { return (absolute(path) / "").lexically_normal(); };
   std::error_code error;
   return normalize(left) == normalize(right) || equivalent(left, right, error);
+}
+
+// Their rebuilds would write to one temporary file.
+bool has_same_chunk_directory(const Path& left, const Path& right) {
+  const Path directory = kChunkDirectory;
+  return is_same_directory(left, right) || is_same_directory(left / directory, right / directory) ||
+         is_same_directory(left / directory.parent_path(), right / directory.parent_path());
 }
 
 uint64_t choose_repair_rate(const NodeOptions& options) {
@@ -40,7 +48,7 @@ Status check_store_directories(const NodeOptions& options) {
     if (path->empty() || (exists(status) && !is_directory(status)))
       return absl::InvalidArgumentError(
           fmt::format("--store-directory '{}' is not a directory", path->string()));
-    const auto other = std::find_if(paths.begin(), path, std::bind_front(is_same_directory, *path));
+    const auto other = std::find_if(paths.begin(), path, std::bind_front(has_same_chunk_directory, *path));
     if (other != path) {
       return absl::InvalidArgumentError(fmt::format("--store-directory '{}' and '{}' are the same directory",
                                                     other->string(), path->string()));

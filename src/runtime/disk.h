@@ -9,6 +9,19 @@
 
 namespace callcap {
 
+// Identifies a file, whichever path reaches it.
+struct FileIdentity {
+  uint64_t device = 0;
+  uint64_t inode = 0;
+  int64_t change_time_ns = 0;
+
+  bool operator==(const FileIdentity&) const = default;
+  // NFS and union file systems show a file under another device or inode, but with its change time.
+  bool may_be_same_file(const FileIdentity& other) const {
+    return (device == other.device && inode == other.inode) || change_time_ns == other.change_time_ns;
+  }
+};
+
 // An open file. Methods block and are thread-safe. A full disk gives ResourceExhausted.
 class File {
  public:
@@ -23,6 +36,7 @@ class File {
   virtual Status sync_data() = 0;
   virtual Status truncate_to(uint64_t size) = 0;
   virtual StatusOr<uint64_t> get_size() = 0;
+  virtual StatusOr<FileIdentity> get_identity() = 0;
 
   Status write_at(uint64_t offset, ByteView bytes) { return write_pieces_at(offset, {&bytes, 1}); }
 };

@@ -72,6 +72,8 @@ class EncryptedFile : public File {
     return size - std::min<uint64_t>(size, kHeaderSize);
   }
 
+  StatusOr<FileIdentity> get_identity() override { return file_->get_identity(); }
+
  private:
   // Writes the header if the file has none.
   StatusOr<Nonce> open_header() {

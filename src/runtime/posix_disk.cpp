@@ -1,5 +1,6 @@
 #include "runtime/posix_disk.h"
 
+#include <absl/time/time.h>
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
@@ -90,6 +91,13 @@ class PosixFile : public File {
     struct stat attributes{};
     RETURN_IF_ERROR(check_result(fstat(descriptor_.get(), &attributes), "cannot stat", path_));
     return attributes.st_size;
+  }
+
+  StatusOr<FileIdentity> get_identity() override {
+    struct stat attributes{};
+    RETURN_IF_ERROR(check_result(fstat(descriptor_.get(), &attributes), "cannot stat", path_));
+    return FileIdentity{attributes.st_dev, attributes.st_ino,
+                        absl::ToUnixNanos(absl::TimeFromTimespec(attributes.st_ctim))};
   }
 
  private:

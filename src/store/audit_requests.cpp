@@ -11,8 +11,9 @@ constexpr size_t kRequestBurstCount = 32;
 constexpr Duration kRequestBurstInterval = 250 * kMillisecond;
 constexpr Duration kSuccessorProbeInterval = 10 * kSecond;
 
+template <typename Response>
 Task<Status> call_auditor(NodeContext& context, uint64_t segment_id,
-                          RpcMethod<pb::AuditRequest, pb::Empty> method, pb::AuditRequest request) {
+                          RpcMethod<pb::AuditRequest, Response> method, pb::AuditRequest request) {
   const std::vector<std::string> auditors = list_auditors(*context.membership.get_view());
   if (auditors.empty()) co_return absl::OkStatus();
   const size_t rank = std::min((segment_id - 1) / (kMaxId / auditors.size()), auditors.size() - 1);

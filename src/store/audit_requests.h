@@ -8,8 +8,8 @@ namespace callcap {
 
 inline constexpr RpcMethod<pb::AuditRequest, pb::Empty> kRequestAudit{"repair.request_audit",
                                                                       RpcDelivery::kDeferred};
-// Has only `new_segment_ids`. Releases up to 0.4.0 would take any kRequestAudit for a complete audit.
-inline constexpr RpcMethod<pb::AuditRequest, pb::Empty> kAnnounceSegment{"repair.announce_segment",
+// Has only `new_segment_ids` or `held_chunks`. Earlier releases would take any kRequestAudit for an audit.
+inline constexpr RpcMethod<pb::AuditRequest, pb::AuditResponse> kAnnounceSegment{"repair.announce_segment",
                                                                          RpcDelivery::kDeferred};
 inline constexpr Duration kAuditRpcTimeout = 5 * kSecond;
 // An auditor takes over the shards of this many consecutive failed successors at once.

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "cluster/directory_owner.h"
+
 namespace callcap {
 namespace {
 
@@ -17,6 +19,25 @@ constexpr Duration kHungJobDuration = 2 * kMinute;
 // A disk that always has a pending write still gets its repairs and its scrub.
 constexpr Duration kMaxYieldDuration = 500 * kMillisecond;
 
+Status make_owner_error(std::string_view owner) {
+  return absl::FailedPreconditionError(
+      fmt::format("it has the chunks of {}; use another directory, or empty this one", owner));
+}
+
+// Writes a label with `new_id` if there is none.
+StatusOr<std::string> read_label_id(Disk& disk, const std::string& node, const std::string& new_id) {
+  const StatusOr<SharedBytes> content = read_checked_file(disk, kLabelPath, kLabelFormatVersion);
+  if (absl::IsNotFound(content.status())) {
+    RETURN_IF_ERROR(replace_checked_file(disk, kLabelPath, kLabelFormatVersion, as_bytes(new_id + node)));
+    return new_id;
+  }
+  RETURN_IF_ERROR(content.status());
+  const std::string_view label = as_text(content->get_view());
+  const std::string_view owner = label.substr(std::min(label.size(), kLabelIdSize));
+  if (owner != node) return make_owner_error(fmt::format("node '{}'", owner));
+  return std::string(label.substr(0, kLabelIdSize));
+}
+
 }  // namespace
 
 Task<Status> ChunkDisk::run_write_job(std::function<Status()> job) {
@@ -31,22 +52,25 @@ Task<> ChunkDisk::yield_to_writes() {
   co_await job_finished_.wait_until([this] { return pending_write_starts_.empty(); }, kMaxYieldDuration);
 }
 
-Task<StatusOr<std::string>> ChunkDisk::read_label(std::string node) {
-  if (use_ != Use::kStoreDirectory) co_return std::string();
+Task<StatusOr<ChunkDisk::Label>> ChunkDisk::read_label(std::string node, uint64_t cluster_id) {
+  if (use_ != Use::kStoreDirectory) co_return Label();
   const std::string new_id = fmt::format("{:0{}x}", loop_.generate_random(), kLabelIdSize);
-  co_return co_await run_job([&]() -> StatusOr<std::string> {
-    const StatusOr<SharedBytes> content = read_checked_file(get_files(), kLabelPath, kLabelFormatVersion);
-    if (absl::IsNotFound(content.status())) {
-      RETURN_IF_ERROR(
-          replace_checked_file(get_files(), kLabelPath, kLabelFormatVersion, as_bytes(new_id + node)));
-      return new_id;
-    }
-    RETURN_IF_ERROR(content.status());
-    const std::string_view label = as_text(content->get_view());
-    const std::string_view owner = label.substr(std::min(label.size(), kLabelIdSize));
-    if (owner == node) return std::string(label.substr(0, kLabelIdSize));
-    return absl::FailedPreconditionError(
-        fmt::format("it has the chunks of node {:?}; use another directory, or empty this one", owner));
+  co_return co_await run_job([&]() -> StatusOr<Label> {
+    const std::string owner = format_directory_owner(node, cluster_id);
+    const StatusOr<SharedBytes> stored = read_checked_file(get_files(), kIdentityPath, kIdentityFormatVersion);
+    if (stored.ok() && as_text(stored->get_view()) != owner)
+      return make_owner_error(as_text(stored->get_view()));
+    // Releases up to 0.5.0 wrote this file only to a data directory.
+    const bool lacks_owner = absl::IsNotFound(stored.status()) || absl::IsDataLoss(stored.status());
+    if (!lacks_owner) RETURN_IF_ERROR(stored.status());
+    ASSIGN_OR_RETURN(const std::string id, read_label_id(get_files(), node, new_id));
+    // A full disk must still be loaded.
+    if (lacks_owner)
+      replace_checked_file(get_files(), kIdentityPath, kIdentityFormatVersion, as_bytes(owner)).IgnoreError();
+    ASSIGN_OR_RETURN(const std::shared_ptr<File> file,
+                     get_files().open_file(kLabelPath, Disk::OpenMode::kExisting));
+    ASSIGN_OR_RETURN(const FileIdentity identity, file->get_identity());
+    return Label{id, identity};
   });
 }
 

@@ -12,6 +12,10 @@ namespace callcap {
 class ChunkDisk {
  public:
   enum class Use { kDataDirectory, kReadOnlyDataDirectory, kStoreDirectory };
+  struct Label {
+    std::string id;     // Random. A copy of the disk has the same.
+    FileIdentity file;  // Differs in a copy of the disk's files.
+  };
 
   ChunkDisk(EventLoop& loop, StoreDirectory directory, Use use)
       : loop_(loop), directory_(std::move(directory)), use_(use), job_finished_(loop) {}
@@ -39,8 +43,9 @@ class ChunkDisk {
   // Background work calls this before each step. It returns when no write is pending, or after a short time.
   Task<> yield_to_writes();
 
-  // Returns the random ID in a store directory's label. Writes the label if there is none, as on a new disk.
-  Task<StatusOr<std::string>> read_label(std::string node);
+  // Returns a store directory's label, and writes it if there is none, as on a new disk. Returns
+  // FailedPrecondition if the directory belongs to another node or cluster.
+  Task<StatusOr<Label>> read_label(std::string node, uint64_t cluster_id);
   // The ID of the disk whose chunks are in the inventory, or why there is none.
   const StatusOr<std::string>& get_loaded_id() const { return loaded_id_; }
   void set_loaded_id(StatusOr<std::string> id);
@@ -70,7 +75,9 @@ class ChunkDisk {
   size_t unreadable_chunk_count = 0;
   size_t pending_read_count = 0;
   uint64_t stored_size = 0;
+  FileIdentity loaded_label_file;
   ChunkId last_probed_id;
+  ChunkId last_written_id;
   std::set<ChunkId> suspect_ids;  // Of chunks to verify ahead of the scrub.
 
  private:

@@ -124,13 +124,20 @@ Task<bool> is_orphan(NodeContext& context, const pb::Segment& segment, ChunkStor
   pb::CheckChunksRequest::Query& query = *request.add_queries();
   *query.mutable_chunk() = to_proto(id);
   query.set_needs_final_size(true);
+  query.set_needs_file(true);
   const StatusOr<pb::CheckChunksResponse> response =
       co_await context.peers.call_rpc(segment.holders(id.index), kCheckChunks, request, kCheckTimeout);
   if (!response.ok() || response->states_size() != 1) co_return false;
   // Every piece but the last was acknowledged, whatever size the catalog has.
   const pb::ChunkState& replacement = response->states(0);
-  co_return replacement.exists() && replacement.is_exact() &&
-      replacement.valid_size() >= std::max(segment.chunk_size(), chunk->valid.last_piece_offset);
+  const pb::ChunkFile& file = replacement.file();
+  if (!replacement.has_file() || !replacement.is_exact() ||
+      std::min(replacement.valid_size(), file.size()) < std::max(segment.chunk_size(), chunk->valid.last_piece_offset))
+    co_return false;
+  // A link or a shared mount can give two nodes one file.
+  const StatusOr<ChunkStore::FileState> local = co_await chunks.read_file_state(id);
+  if (!local.ok()) co_return absl::IsNotFound(local.status());
+  co_return !local->identity.may_be_same_file({file.device(), file.inode(), file.change_time_ns()});
 }
 
 Task<> remove_orphan_chunks(NodeContext& context, Catalog& catalog, ChunkStore& chunks) {

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/hash.h"
+#include "cluster/shared_settings.h"
 #include "store/chunk_file.h"
 #include "store/schedule.h"
 
@@ -22,10 +23,12 @@ StatusOr<std::shared_ptr<File>> open_chunk(const ChunkDisk& disk, const ChunkNam
   return disk.get_files().open_file(get_chunk_path(name), Disk::OpenMode::kExisting);
 }
 
-Task<StatusOr<uint64_t>> read_file_size(ChunkDisk& disk, ChunkName name) {
-  return disk.run_job([&disk, name]() -> StatusOr<uint64_t> {
+Task<StatusOr<ChunkStore::FileState>> stat_chunk(ChunkDisk& disk, ChunkName name) {
+  return disk.run_job([&disk, name]() -> StatusOr<ChunkStore::FileState> {
     ASSIGN_OR_RETURN(const std::shared_ptr<File> file, open_chunk(disk, name));
-    return file->get_size();
+    ASSIGN_OR_RETURN(const uint64_t size, file->get_size());
+    ASSIGN_OR_RETURN(const FileIdentity identity, file->get_identity());
+    return ChunkStore::FileState{size, identity};
   });
 }
 
@@ -57,26 +60,42 @@ ChunkStore::ChunkStore(NodeContext& context, const std::vector<StoreDirectory>& 
 }
 
 Task<bool> ChunkStore::load_disk(ChunkDisk& disk) {
-  StatusOr<std::string> id = co_await disk.read_label(context_.name);
+  const StatusOr<ChunkDisk::Label> label =
+      co_await disk.read_label(context_.name, get_cluster_id(context_.hash_key));
+  const bool is_earlier_copy = co_await lacks_last_write(disk);
+  StatusOr<std::string> id = label.ok() ? StatusOr<std::string>(label->id) : label.status();
   if (!disk.get_loaded_id().ok() && !disk.check_job_progress().ok()) co_return false;
-  if (id.ok() && id == disk.get_loaded_id()) co_return false;
+  if (id.ok() && id == disk.get_loaded_id() && label->file == disk.loaded_label_file && !is_earlier_copy)
+    co_return false;
   // A lack of file descriptors or memory says nothing about a loaded disk.
   if (absl::IsResourceExhausted(id.status()) && disk.get_loaded_id().ok()) co_return false;
   for (const ChunkDisk& other : disks_) {
-    if (id.ok() && other.get_loaded_id() == id)
+    if (id.ok() && &other != &disk && other.get_loaded_id() == id)
       id = absl::FailedPreconditionError("it is the same disk as " + other.get_name());
   }
   const bool had_chunks = disk.chunk_count > 0;
   unload_disk(disk, id.ok() ? absl::UnavailableError("loading") : id.status());
   if (!id.ok()) co_return had_chunks;
   disk.set_loaded_id(id);
+  disk.loaded_label_file = label->file;
   const Status status = co_await list_chunk_files(disk);
   if (!status.ok()) disk.set_loaded_id(status);
   co_await disk.refresh_space();
   co_return had_chunks || status.ok();
 }
 
+// A snapshot of a block device has the label's identity too.
+Task<bool> ChunkStore::lacks_last_write(ChunkDisk& disk) {
+  const std::shared_ptr<Chunk> chunk = find_chunk(disk.last_written_id);
+  if (!chunk || chunk->disk != &disk || chunk->get_known_size() == 0) co_return false;
+  const uint64_t expected_size = chunk->get_known_size();
+  const StatusOr<FileState> file = co_await stat_chunk(disk, chunk->name);
+  if (find_chunk(chunk->name.id) != chunk || chunk->is_busy) co_return false;
+  co_return file.ok() ? file->size < expected_size : absl::IsNotFound(file.status());
+}
+
 void ChunkStore::unload_disk(ChunkDisk& disk, Status reason) {
+  loss_count_ += disk.chunk_count > 0;
   for (const std::shared_ptr<Chunk>& chunk : list_chunks(disk)) forget_chunk(chunk->name.id);
   disk.set_loaded_id(std::move(reason));
 }
@@ -100,15 +119,31 @@ Task<Status> ChunkStore::list_chunk_files(ChunkDisk& disk) {
 Task<> ChunkStore::resolve_duplicate(ChunkDisk& disk, ChunkName name) {
   const std::shared_ptr<Chunk> existing = find_chunk(name.id);
   if (existing->disk == &disk) co_return;
-  const StatusOr<uint64_t> size = co_await read_file_size(disk, name);
-  const StatusOr<uint64_t> existing_size = co_await read_file_size(*existing->disk, existing->name);
-  if (!size.ok() || find_chunk(name.id) != existing || existing->is_busy) co_return;
-  const bool keeps_existing = existing_size.ok() && !existing->has_read_error &&
-                              round_up(*existing_size, kDiskAlignment) >= round_up(*size, kDiskAlignment);
-  if (!keeps_existing) add_chunk(name, disk, std::nullopt);
-  (co_await remove_file(keeps_existing ? disk : *existing->disk,
-                        get_chunk_path(keeps_existing ? name : existing->name)))
-      .IgnoreError();
+  const StatusOr<FileState> file = co_await stat_chunk(disk, name);
+  const StatusOr<FileState> existing_file = co_await stat_chunk(*existing->disk, existing->name);
+  if (!file.ok() || find_chunk(name.id) != existing || existing->is_busy) co_return;
+  const auto get_rank = [](const FileState& state, const ChunkDisk& owner) {
+    return std::pair(round_up(state.size, kDiskAlignment), owner.accepts_chunks());
+  };
+  if (existing_file.ok() && !existing->has_read_error &&
+      get_rank(*existing_file, *existing->disk) >= get_rank(*file, disk)) {
+    co_await remove_duplicate(disk, name);
+    co_return;
+  }
+  add_chunk(name, disk, std::nullopt);
+  co_await remove_duplicate(*existing->disk, existing->name);
+}
+
+// Removes a chunk's file from `disk` only if the inventory has that chunk in another file. A link or a second
+// mount can make two paths one file.
+Task<> ChunkStore::remove_duplicate(ChunkDisk& disk, ChunkName name) {
+  const std::shared_ptr<Chunk> kept = find_chunk(name.id);
+  const StatusOr<FileState> file = co_await stat_chunk(disk, name);
+  const StatusOr<FileState> kept_file = co_await read_file_state(name.id);
+  if (!file.ok() || !kept_file.ok() || find_chunk(name.id) != kept ||
+      file->identity.may_be_same_file(kept_file->identity))
+    co_return;
+  (co_await remove_file(disk, get_chunk_path(name))).IgnoreError();
 }
 
 Task<> ChunkStore::verify_recent_chunks(ChunkDisk& disk) {
@@ -127,14 +162,14 @@ Task<> ChunkStore::verify_recent_chunks(ChunkDisk& disk) {
 
 Task<> ChunkStore::load_file_sizes(ChunkDisk& disk) {
   for (const std::shared_ptr<Chunk>& chunk : list_chunks(disk)) {
-    const StatusOr<uint64_t> size = co_await read_file_size(disk, chunk->name);
+    const StatusOr<FileState> file = co_await stat_chunk(disk, chunk->name);
     if (find_chunk(chunk->name.id) != chunk) continue;
-    if (!size.ok()) {
+    if (!file.ok()) {
       mark_suspect(chunk->name.id);
       continue;
     }
-    set_file_size(*chunk, std::max(chunk->file_size, *size));
-    if (!chunk->is_exact) chunk->valid.size = std::min(chunk->valid.size, *size);
+    set_file_size(*chunk, std::max(chunk->file_size, file->size));
+    if (!chunk->is_exact) chunk->valid.size = std::min(chunk->valid.size, file->size);
   }
 }
 
@@ -183,6 +218,7 @@ Task<Status> ChunkStore::append_piece(pb::AppendPieceRequest request, SharedByte
   set_file_size(*chunk, round_up(request.stripe_end(), kDiskAlignment));
   CO_RETURN_IF_ERROR(check_continuity());
   chunk->valid = {.size = request.stripe_end(), .last_piece_offset = offset};
+  chunk->disk->last_written_id = name.id;
   const uint64_t size = request.stripe_end() - offset;
   appended_size_ += size;
   Duration local_duration = limit_retention(context_.retention, name.retention_limit);
@@ -209,16 +245,17 @@ Task<Status> ChunkStore::install_chunk(ChunkName name, ChunkDisk& disk, std::str
   }
   std::shared_ptr<Chunk> previous = find_chunk(name.id);
   if (previous && previous->disk != &disk) {
-    // The other disk may have failed. If its file stays, the next start removes one of the two.
     CO_RETURN_IF_ERROR(co_await disk.run_write_job(
         [&] { return disk.get_files().rename_file(path, get_chunk_path(name)); }));
-    start_task(context_.loop, remove_file(*previous->disk, get_chunk_path(previous->name)));
   } else {
     if (!previous) previous = add_chunk(name, disk, ValidPrefix{});
     CO_RETURN_IF_ERROR(co_await modify_file(
         *previous, [&] { return disk.get_files().rename_file(path, get_chunk_path(name)); }));
   }
   set_file_size(*add_chunk(name, disk, content), content.size);
+  disk.last_written_id = name.id;
+  // The other disk may have failed. If its file stays, the next start removes one of the two.
+  if (previous->disk != &disk) context_.loop.spawn_task(remove_duplicate(*previous->disk, previous->name));
   co_return absl::OkStatus();
 }
 
@@ -289,7 +326,14 @@ Task<bool> ChunkStore::verify_chunk(ChunkId id, uint64_t bytes_per_second) {
   disk.unreadable_chunk_count += chunk->has_read_error;
   chunk->is_exact = !chunk->has_read_error;
   chunk->is_appendable = false;
+  loss_count_ += is_damaged;
   co_return is_damaged;
+}
+
+Task<StatusOr<ChunkStore::FileState>> ChunkStore::read_file_state(ChunkId id) {
+  const std::shared_ptr<Chunk> chunk = find_chunk(id);
+  if (!chunk) co_return absl::NotFoundError(fmt::format("chunk {} is absent", id.index));
+  co_return co_await stat_chunk(*chunk->disk, chunk->name);
 }
 
 Task<ChunkId> ChunkStore::take_suspect_chunk(ChunkDisk& disk) {
@@ -331,8 +375,11 @@ Task<> ChunkStore::probe_disk(ChunkDisk& disk) {
     const std::shared_ptr<Chunk> chunk = next->second;
     disk.last_probed_id = chunk->name.id;
     if (chunk->valid.size == 0 && !chunk->has_read_error) continue;
+    const uint64_t expected_size = chunk->get_known_size();
     const Status status = co_await disk.run_job([&]() -> Status {
       ASSIGN_OR_RETURN(const std::shared_ptr<File> file, open_chunk(disk, chunk->name));
+      ASSIGN_OR_RETURN(const uint64_t size, file->get_size());
+      if (size < expected_size) return absl::DataLossError("the file is truncated");
       return file->read_at(0, kPieceHeaderSize).status();
     });
     if (absl::IsResourceExhausted(status) || status.ok() != chunk->has_read_error) co_return;

@@ -25,6 +25,13 @@ class ChunkStore {
     bool is_appendable = false;
     bool is_busy = false;          // The file is being modified.
     Timestamp last_reference = 0;  // When the catalog was last known to name this node as the holder.
+
+    // As valid.size, but 0 until the size of a listed file has been read.
+    uint64_t get_known_size() const { return std::min(valid.size, file_size); }
+  };
+  struct FileState {
+    uint64_t size = 0;
+    FileIdentity identity;
   };
   using Inventory = std::map<ChunkId, std::shared_ptr<Chunk>>;
 
@@ -66,15 +73,19 @@ class ChunkStore {
   // Reads the whole chunk at `bytes_per_second` and makes its valid prefix exact. Returns true if that
   // revealed damage.
   Task<bool> verify_chunk(ChunkId id, uint64_t bytes_per_second);
+  // Asks the disk, not the inventory.
+  Task<StatusOr<FileState>> read_file_state(ChunkId id);
   // Waits for a chunk that needs verification ahead of the regular scrub.
   Task<ChunkId> take_suspect_chunk(ChunkDisk& disk);
   pb::ChunkState check_chunk(const pb::CheckChunksRequest::Query& query);
 
   // The owner calls it every few seconds.
   void close_idle_files();
-  // Reads the start of the disk's next chunk in rotation, because an audit's answer comes from memory.
+  // Reads the start and size of the disk's next chunk in rotation, because an audit's answer comes from memory.
   Task<> probe_disk(ChunkDisk& disk);
 
+  // Counts the events by which the inventory may have lost pieces that the catalog lists.
+  uint64_t get_loss_count() const { return loss_count_; }
   const Inventory& get_inventory() const { return inventory_; }
   std::vector<std::shared_ptr<Chunk>> list_chunks(const ChunkDisk& disk) const;
   // The sum over the disks that accept chunks.
@@ -97,8 +108,10 @@ class ChunkStore {
     Timestamp last_append_time = 0;
   };
 
+  Task<bool> lacks_last_write(ChunkDisk& disk);
   Task<Status> list_chunk_files(ChunkDisk& disk);
   Task<> resolve_duplicate(ChunkDisk& disk, ChunkName name);
+  Task<> remove_duplicate(ChunkDisk& disk, ChunkName name);
   std::shared_ptr<Chunk> find_chunk(const ChunkId& id) const;
   std::shared_ptr<Chunk> add_chunk(const ChunkName& name, ChunkDisk& disk,
                                    std::optional<ValidPrefix> content);
@@ -116,6 +129,7 @@ class ChunkStore {
   uint64_t appended_size_ = 0;
   double early_expiry_size_ = 0;
   uint64_t damaged_chunk_count_ = 0;
+  uint64_t loss_count_ = 0;
 };
 
 inline bool is_retention_over(const NodeContext& context, Timestamp retention_start,

@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "cluster/maintenance.h"
 #include "runtime/synchronization.h"
 #include "store/chunk_rebuilder.h"
 #include "store/store_rpc.h"
@@ -69,6 +70,7 @@ Task<bool> RepairExecutor::rebuild_on_any_node(SegmentEntry& entry, Repair repai
 
 Task<Status> RepairExecutor::rebuild_on_node(SegmentEntry& entry, size_t index, std::string node,
                                              RebuildMode mode) {
+  const bool was_reserved = is_in_maintenance(context_, node);
   const bool is_added = index == get_chunk_count(entry.segment);
   pb::RebuildChunkRequest request;
   *request.mutable_segment() = entry.segment;
@@ -89,6 +91,8 @@ Task<Status> RepairExecutor::rebuild_on_node(SegmentEntry& entry, size_t index, 
   if (current.version != entry.version ||
       current.segment.SerializeAsString() != entry.segment.SerializeAsString())
     co_return absl::AbortedError("another node updated the catalog entry");
+  if (!was_reserved && is_in_maintenance(context_, node))
+    co_return absl::AbortedError("the node was reserved for maintenance during the rebuild");
   if (index == get_chunk_count(current.segment)) current.segment.add_holders();
   if (mode == RebuildMode::kAddCopy) {
     add_copy(current.segment, index, node);

@@ -29,8 +29,11 @@ class RepairPlanner {
     };
     for (size_t index = 0; index < code_.chunk_count; ++index) {
       if (!is_due(index)) continue;
+      std::vector<std::string> nodes = choose_repair_nodes(index);
+      // Other nodes were allowed to stop because this chunk is available, so it moves to no reserved node.
+      if (intact_[index]) std::erase_if(nodes, facts_.is_in_maintenance);
       add_repair(
-          index, choose_repair_nodes(index),
+          index, std::move(nodes),
           is_size_in_doubt(facts_, audited_) ? RebuildMode::kKeepHolderAsCopy : RebuildMode::kReplaceHolder);
     }
     // Without groups, a parity chunk does not depend on the number of others, so a segment can gain one.

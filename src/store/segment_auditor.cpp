@@ -5,6 +5,7 @@
 #include "base/hash.h"
 #include "cluster/maintenance.h"
 #include "store/audit_requests.h"
+#include "store/inventory_check.h"
 #include "store/schedule.h"
 #include "store/segment_expiry.h"
 #include "store/segment_recovery.h"
@@ -98,10 +99,14 @@ void SegmentAuditor::start_serving() {
         co_return pb::Empty();
       });
   register_rpc(context_.network, kAnnounceSegment,
-               [this](pb::AuditRequest request) -> Task<StatusOr<pb::Empty>> {
+               [this](pb::AuditRequest request) -> Task<StatusOr<pb::AuditResponse>> {
                  if (unread_ids_.size() < kMaxUnreadIdCount)
                    unread_ids_.insert(request.new_segment_ids().begin(), request.new_segment_ids().end());
-                 co_return pb::Empty();
+                 pb::AuditResponse response;
+                 if (request.has_held_chunks()) {
+                   CO_ASSIGN_OR_RETURN(*response.mutable_held_chunks(), co_await list_held_chunks(request.held_chunks()));
+                 }
+                 co_return response;
                });
   context_.loop.spawn_task(run_audits());
   context_.loop.spawn_task(monitor_successors(context_));
@@ -118,6 +123,34 @@ std::set<std::string> SegmentAuditor::list_incomplete_holders() const {
   for (const Scope* scope : {&requested_scope_, &pending_scope_})
     nodes.insert(scope->nodes.begin(), scope->nodes.end());
   return nodes;
+}
+
+Task<StatusOr<pb::HeldChunks>> SegmentAuditor::list_held_chunks(pb::HeldChunksQuery query) {
+  const SegmentRange range{query.after_id(), query.last_id()};
+  const auto shard = shards_.find(range);
+  std::set<uint64_t> new_ids = unread_ids_;
+  new_ids.insert(reading_ids_.begin(), reading_ids_.end());
+  if (shard == shards_.end() || !shard->second.is_complete || new_ids.size() > kMaxSingleReadCount)
+    co_return absl::FailedPreconditionError("the auditor has not read that range of the catalog");
+  const AuditShard& content = shard->second.content;
+  pb::HeldChunks held;
+  const auto add_segment = [&](const pb::Segment& segment) {
+    if (range.contains(segment.id())) add_held_chunks(context_, segment, query.holder(), held);
+  };
+  for (const auto& [id, tracked] : content.get_segments()) {
+    if (!new_ids.contains(id) &&
+        (content.has_holder(tracked, query.holder()) || !tracked.entry.segment.copies().empty()))
+      add_segment(content.expand_entry(tracked).segment);
+  }
+  for (const AuditedSegment& audited : repaired_segments_) add_segment(audited.entry.segment);
+  std::vector<Task<StatusOr<SegmentEntry>>> reads;
+  for (const uint64_t id : new_ids) reads.push_back(get_segment(catalog_, id));
+  for (const StatusOr<SegmentEntry>& entry : co_await wait_for_all(context_.loop, std::move(reads))) {
+    if (entry.ok()) add_segment(entry->segment);
+    if (!entry.ok() && !absl::IsNotFound(entry.status()))
+      co_return absl::FailedPreconditionError(entry.status().message());
+  }
+  co_return held;
 }
 
 Task<> SegmentAuditor::run_audits() {
@@ -173,8 +206,7 @@ Task<StatusOr<bool>> SegmentAuditor::audit_segments() {
   }
 
   const auto previous_outages = facts_.unreachable_since;
-  CO_ASSIGN_OR_RETURN(std::vector<AuditedSegment> segments,
-                      co_await assess_by_reports(std::move(suspect_ids)));
+  CO_ASSIGN_OR_RETURN(repaired_segments_, co_await assess_by_reports(std::move(suspect_ids)));
   // The other segments of these nodes have an outdated condition.
   std::vector<std::string> changed_nodes;
   std::ranges::set_symmetric_difference(std::views::keys(previous_outages),
@@ -188,12 +220,12 @@ Task<StatusOr<bool>> SegmentAuditor::audit_segments() {
 
   // The next audit closes the chunks of these segments and recovers their size.
   std::set<uint64_t> interrupted_ids;
-  for (const AuditedSegment& audited : segments) {
+  for (const AuditedSegment& audited : repaired_segments_) {
     if (must_interrupt_writer(facts_, audited)) interrupted_ids.insert(audited.entry.segment.id());
   }
   const bool has_new_interruption = !std::ranges::includes(facts_.interrupted_segment_ids, interrupted_ids);
   facts_.interrupted_segment_ids = std::move(interrupted_ids);
-  const bool has_rebuilt_chunk = co_await repair_segments(segments) > 0;
+  const bool has_rebuilt_chunk = co_await repair_segments(repaired_segments_) > 0;
   co_return has_rebuilt_chunk || has_new_interruption || list_assigned_ranges().size() > shards_.size();
 }
 
@@ -223,8 +255,9 @@ Task<Status> SegmentAuditor::update_shards() {
     if (scope_.has_all_nodes && context_.loop.get_monotonic_time() >= shard.next_scan_time)
       CO_RETURN_IF_ERROR(co_await scan_shard(shard));
   }
-  std::set<uint64_t> ids = std::exchange(unread_ids_, {});
-  co_await read_entries(ids);
+  reading_ids_ = std::exchange(unread_ids_, {});
+  co_await read_entries(reading_ids_);
+  reading_ids_.clear();
   co_return absl::OkStatus();
 }
 

@@ -51,6 +51,7 @@ class SegmentAuditor {
     bool is_complete = false;      // The latest scan reached all index shards.
   };
 
+  Task<StatusOr<pb::HeldChunks>> list_held_chunks(pb::HeldChunksQuery query);
   Task<> run_audits();
   Task<> wait_for_request();
   Task<StatusOr<bool>> audit_segments();
@@ -77,6 +78,9 @@ class SegmentAuditor {
   RepairExecutor executor_;
   std::map<SegmentRange, Shard> shards_;
   std::set<uint64_t> unread_ids_;  // Of announced segments, and of those whose entry could not be read.
+  std::set<uint64_t> reading_ids_;  // The current audit has taken them from `unread_ids_`, and is reading them.
+  // Those of the latest repairs, which update their entries here before an audit updates `shards_`.
+  std::vector<AuditedSegment> repaired_segments_;
   Scope requested_scope_ = {.has_all_nodes = true};
   Scope pending_scope_;               // The requests that the current audit serves.
   Scope scope_;                       // Those, and what is due without a request.

@@ -5,6 +5,7 @@
 #include "store/audit_requests.h"
 #include "store/chunk_maintenance.h"
 #include "store/chunk_rebuilder.h"
+#include "store/inventory_check.h"
 #include "store/placement.h"
 #include "store/segment_auditor.h"
 #include "store/slice_collector.h"
@@ -30,6 +31,15 @@ Task<StatusOr<ChunkBytes>> make_bytes_response(Task<StatusOr<SharedBytes>> read)
   co_return ChunkBytes{{}, {bytes}};
 }
 
+pb::ChunkFile describe_file(const ChunkStore::FileState& state) {
+  pb::ChunkFile file;
+  file.set_size(state.size);
+  file.set_device(state.identity.device);
+  file.set_inode(state.identity.inode);
+  file.set_change_time_ns(state.identity.change_time_ns);
+  return file;
+}
+
 class StoreRole final : public Role {
  public:
   StoreRole(NodeContext& context, Catalog& catalog, const StoreOptions& options)
@@ -40,6 +50,7 @@ class StoreRole final : public Role {
         writer_(context, catalog),
         collector_(context, writer_),
         auditor_(context, catalog, std::max<size_t>(1, options.directories.size())),
+        inventory_check_(context, catalog, chunks_),
         disks_changed_(context.loop) {}
 
   void start_serving() override {
@@ -53,7 +64,7 @@ class StoreRole final : public Role {
     report_problems(status);
     report_metrics(status);
     std::set<std::string> incomplete_holders = auditor_.list_incomplete_holders();
-    if (!unverified_disks_.empty()) incomplete_holders.insert(context_.name);
+    if (!unverified_disks_.empty() || !inventory_check_.is_complete()) incomplete_holders.insert(context_.name);
     for (const std::string& node : incomplete_holders) status.add_incomplete_holders(node);
   }
 
@@ -75,6 +86,7 @@ class StoreRole final : public Role {
     context_.loop.spawn_task(sample_disk_usage());
     if (chunks_.get_disks().size() > 1) context_.loop.spawn_task(unload_hung_disks());
     auditor_.start_serving();
+    context_.loop.spawn_task(inventory_check_.check_continuously());
     start_chunk_maintenance(context_, catalog_, chunks_);
     is_serving_ = true;
     disks_changed_.notify_all();
@@ -94,7 +106,7 @@ class StoreRole final : public Role {
     context_.loop.spawn_task(refresh_space(disk));
     // A new node had no chunks to lose.
     co_await verify_disk(disk, /*needs_audit=*/!context_.membership.is_new_node());
-    while (disk.get_use() == ChunkDisk::Use::kStoreDirectory) {
+    while (true) {
       co_await sleep_for(context_.loop, kDiskSampleInterval);
       if (co_await chunks_.load_disk(disk)) co_await verify_disk(disk, /*needs_audit=*/true);
     }
@@ -148,16 +160,7 @@ class StoreRole final : public Role {
       return make_bytes_response(
           chunks_.read_pieces(from_proto(request.body.chunk()), request.body.offset(), request.body.size()));
     });
-    register_rpc(network, kCheckChunks, [this](auto request) -> Task<StatusOr<pb::CheckChunksResponse>> {
-      pb::CheckChunksResponse response;
-      for (const auto& query : request.queries()) *response.add_states() = chunks_.check_chunk(query);
-      if (request.has_inventory()) {
-        *response.mutable_inventory() =
-            list_inventory_changes(chunks_.get_inventory(), request.inventory(), context_.clock.get_time());
-      }
-      response.set_is_disk_full(is_disk_full());
-      co_return response;
-    });
+    register_rpc(network, kCheckChunks, [this](auto request) { return check_chunks(std::move(request)); });
     register_rpc(network, kGetDiskSpace,
                  [this](pb::Empty /*request*/) -> Task<StatusOr<pb::DiskSpaceResponse>> {
                    pb::DiskSpaceResponse response;
@@ -168,6 +171,22 @@ class StoreRole final : public Role {
     register_rpc(network, kRebuildChunk, [this](auto request) {
       return make_empty_response(rebuilder_.rebuild_chunk(std::move(request)));
     });
+  }
+
+  Task<StatusOr<pb::CheckChunksResponse>> check_chunks(pb::CheckChunksRequest request) {
+    pb::CheckChunksResponse response;
+    for (const auto& query : request.queries()) {
+      pb::ChunkState& state = *response.add_states() = chunks_.check_chunk(query);
+      if (!query.needs_file()) continue;
+      const StatusOr<ChunkStore::FileState> file = co_await chunks_.read_file_state(from_proto(query.chunk()));
+      if (file.ok()) *state.mutable_file() = describe_file(*file);
+    }
+    if (request.has_inventory()) {
+      *response.mutable_inventory() =
+          list_inventory_changes(chunks_.get_inventory(), request.inventory(), context_.clock.get_time());
+    }
+    response.set_is_disk_full(is_disk_full());
+    co_return response;
   }
 
   bool is_disk_full() const { return !chunks_.check_free_share(kFreeMarginShare).ok(); }
@@ -230,7 +249,8 @@ class StoreRole final : public Role {
                               "chunks are copied to another",
                               count));
     }
-    if (!unverified_disks_.empty() || auditor_.is_audit_pending())
+    const bool is_unconfirmed = !inventory_check_.is_complete() && !context_.is_decommissioned();
+    if (!unverified_disks_.empty() || auditor_.is_audit_pending() || is_unconfirmed)
       raise_alert(status, "awaiting_repair",
                   "store: verifying redundancy, because a node started, left or found a damaged chunk");
   }
@@ -291,6 +311,7 @@ class StoreRole final : public Role {
   TierWriter writer_;
   SliceCollector collector_;
   SegmentAuditor auditor_;
+  InventoryCheck inventory_check_;
   std::set<const ChunkDisk*> unlisted_disks_;    // Their first load has not ended.
   std::set<const ChunkDisk*> unverified_disks_;  // The auditors have not yet been told of their latest load.
   Condition disks_changed_;

@@ -1,6 +1,7 @@
 #include "simulator/simulated_disk.h"
 
 #include <algorithm>
+#include <atomic>
 
 namespace callcap {
 
@@ -15,6 +16,12 @@ struct SimulatedDisk::Inode {
   std::vector<UnsyncedWrite> unsynced_writes;
   uint64_t synced_size = 0;
   bool is_entry_synced = false;
+  uint64_t number = allocate_number();  // Unique among all disks.
+
+  static uint64_t allocate_number() {
+    static std::atomic<uint64_t> count;
+    return ++count;
+  }
 };
 
 class SimulatedDisk::SimulatedFile : public File {
@@ -61,6 +68,9 @@ class SimulatedDisk::SimulatedFile : public File {
   }
 
   StatusOr<uint64_t> get_size() override { return inode_->content.size(); }
+  StatusOr<FileIdentity> get_identity() override {
+    return FileIdentity{.inode = inode_->number, .change_time_ns = static_cast<int64_t>(inode_->number)};
+  }
 
  private:
   Bytes copy_range(uint64_t offset, uint64_t size) const {

@@ -39,10 +39,13 @@ TEST(StoreAuditTest, CostsFollowWhatHasChanged) {
   // The node reads its own shard and its holders' lists, and lists its chunks to the other auditors.
   cluster.get_store(0).lose_power();
   cluster.get_store(0).get_disk().set_latency(1);
+  uint64_t& held_chunks_size = cluster.get_links().byte_counts[kAnnounceSegment.name] = 0;
   cluster.get_store(0).start_process();
   cluster.run_for(10 * kSecond);
   EXPECT_TRUE(is_cluster_healthy(cluster));
   EXPECT_LT(take_audit_byte_count(cluster), 6 * catalog_size / kStoreCount);
+  // The auditors list its chunks to it once.
+  EXPECT_LT(held_chunks_size, 24 * kSegmentCount * kCode.chunk_count / kStoreCount);
 }
 
 // The entries are cached, and the next scan is minutes away.

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "cluster/directory_owner.h"
+#include "cluster/shared_settings.h"
 #include "store/chunk_disk.h"
 #include "store/store_rpc.h"
 #include "unit/store/stored_segments.h"
@@ -24,6 +26,8 @@ class HangingDisk : public SimulatedDisk {
  public:
   void hang_until(SimulatedNode& node, const Scheduler& scheduler, Timestamp end) {
     delay_job_ = [&node, &scheduler, end] {
+      // A job that opens several files waits only once.
+      node.get_disk().take_elapsed_time();
       node.get_disk().set_latency(std::max<Duration>(0, end - scheduler.get_time()));
       CALLCAP_CHECK(node.get_disk().open_file("delay", OpenMode::kCreateIfMissing).value()->sync_data().ok());
       node.get_disk().set_latency(500);
@@ -37,6 +41,30 @@ class HangingDisk : public SimulatedDisk {
 
  private:
   std::function<void()> delay_job_;
+};
+
+// Its `segments` directory is a link to that of another disk.
+class LinkedDisk : public SimulatedDisk {
+ public:
+  explicit LinkedDisk(Disk& target) : target_(target) {}
+
+  StatusOr<std::shared_ptr<File>> open_file(const std::string& path, OpenMode mode) override {
+    return is_linked(path) ? target_.open_file(path, mode) : SimulatedDisk::open_file(path, mode);
+  }
+  Status remove_file(const std::string& path) override {
+    return is_linked(path) ? target_.remove_file(path) : SimulatedDisk::remove_file(path);
+  }
+  Status rename_file(const std::string& from, const std::string& to) override {
+    return is_linked(from) ? target_.rename_file(from, to) : SimulatedDisk::rename_file(from, to);
+  }
+  StatusOr<std::vector<std::string>> list_files(const std::string& directory) override {
+    return is_linked(directory) ? target_.list_files(directory) : SimulatedDisk::list_files(directory);
+  }
+
+ private:
+  static bool is_linked(const std::string& path) { return path.starts_with("segments/"); }
+
+  Disk& target_;
 };
 
 class StoreDirectoryTest : public testing::Test {
@@ -74,6 +102,7 @@ class StoreDirectoryTest : public testing::Test {
   }
 
   std::array<std::array<HangingDisk, kDiskCount>, kServerCount> disks_;
+  std::optional<LinkedDisk> linked_disk_;
   StoreCluster cluster_{kServerCount};
 };
 
@@ -133,9 +162,10 @@ TEST_F(StoreDirectoryTest, DiskThatReturnsAfterItsRepairLeavesNoDuplicate) {
   write_segments(5);
   const double chunk_count = cluster_.sum_metric("store_chunks");
   const SimulatedDisk::Snapshot files = disks_[0][0].take_snapshot();
+  const size_t lost_count = count_chunks(disks_[0][0]);
   disks_[0][0].restore_snapshot({});
   cluster_.run_for(kMinute);
-  EXPECT_EQ(cluster_.sum_metric("store_rebuilt_chunks_total"), files.size() - 1);
+  EXPECT_EQ(cluster_.sum_metric("store_rebuilt_chunks_total"), lost_count);
   // The chunks that were rebuilt on the interim disk are lost again, and the old files fill in.
   disks_[0][0].restore_snapshot(files);
   cluster_.run_for(10 * kMinute);
@@ -157,7 +187,7 @@ TEST_F(StoreDirectoryTest, RefusesAnotherNodesDiskAndASecondMountOfItsOwn) {
   restart_server(0);
   cluster_.run_for(10 * kMinute);
   EXPECT_THAT(get_problems(),
-              AllOf(Contains(HasSubstr("chunks of node \"store1\"")), Contains(HasSubstr("same disk"))));
+              AllOf(Contains(HasSubstr("chunks of node 'store1'")), Contains(HasSubstr("same disk"))));
   EXPECT_EQ(disks_[0][0].take_snapshot(), foreign_files);
   EXPECT_GE(count_chunks(disks_[0][1]), chunk_count);
   expect_two_more_losses_are_survived();
@@ -175,6 +205,74 @@ TEST_F(StoreDirectoryTest, ChunksInTheDataDirectoryStayReadable) {
   write_segments(1);
   EXPECT_EQ(count_chunks(cluster_.get_store(0).get_disk()), chunk_count);
   EXPECT_EQ(cluster_.sum_metric("store_rebuilt_chunks_total"), 0);
+  expect_two_more_losses_are_survived();
+}
+
+TEST_F(StoreDirectoryTest, ChunksThatTwoPathsReachAreNotTheirOwnDuplicates) {
+  cluster_.get_store_options("store0") = {};
+  restart_server(0);
+  write_segments(2);
+  SimulatedDisk& disk = cluster_.get_store(0).get_disk();
+  const size_t chunk_count = count_chunks(disk);
+  ASSERT_GT(chunk_count, 0);
+  cluster_.get_store_options("store0").directories = {{"link", &linked_disk_.emplace(disk)}};
+  restart_server(0);
+  cluster_.run_for(10 * kMinute);
+  EXPECT_EQ(count_chunks(disk), chunk_count);
+  EXPECT_EQ(cluster_.sum_metric("store_rebuilt_chunks_total"), 0);
+  EXPECT_TRUE(is_cluster_healthy(cluster_));
+  expect_two_more_losses_are_survived();
+}
+
+TEST_F(StoreDirectoryTest, ChunksThatAnotherNodeHoldsInTheSameFilesAreNoOrphans) {
+  write_segments(3);
+  const size_t chunk_count = count_chunks(disks_[1][0]);
+  ASSERT_GT(chunk_count, 0);
+  cluster_.get_store_options("store0").directories.push_back({"link", &linked_disk_.emplace(disks_[1][0])});
+  restart_server(0);
+  cluster_.run_for(10 * kMinute);
+  EXPECT_EQ(count_chunks(disks_[1][0]), chunk_count);
+  EXPECT_EQ(cluster_.sum_metric("store_rebuilt_chunks_total"), 0);
+}
+
+TEST_F(StoreDirectoryTest, RefusesTheDirectoryOfAnotherClusterOrAnotherNodesDataDirectory) {
+  write_segments(3);
+  const uint64_t cluster_id = get_cluster_id(cluster_.get_store(0).get_context().hash_key);
+  for (const std::string& owner :
+       {format_directory_owner("store0", cluster_id + 1), format_directory_owner("store9", cluster_id)}) {
+    disks_[0][0].restore_snapshot({});
+    ASSERT_TRUE(replace_checked_file(disks_[0][0], kIdentityPath, kIdentityFormatVersion, as_bytes(owner)).ok());
+    ASSERT_TRUE(replace_file(disks_[0][0], get_chunk_path({{1, 0}, 1}), as_bytes(owner)).ok());
+    const SimulatedDisk::Snapshot files = disks_[0][0].take_snapshot();
+    cluster_.run_for(10 * kMinute);
+    EXPECT_THAT(get_problems(), Contains(HasSubstr(owner)));
+    EXPECT_EQ(disks_[0][0].take_snapshot(), files);
+  }
+}
+
+TEST_F(StoreDirectoryTest, EarlierCopyOfADiskIsRepairedWithoutARestart) {
+  // A copy of the files has another label file, and a snapshot of the device has the same.
+  for (const bool is_snapshot : {false, true}) {
+    write_segments(3);
+    SimulatedDisk& disk = disks_[0][is_snapshot];
+    const SimulatedDisk::Snapshot old_files = disk.take_snapshot();
+    const size_t old_count = count_chunks(disk);
+    write_segments(3);
+    const size_t lost_count = count_chunks(disk) - old_count;
+    ASSERT_GT(lost_count, 0);
+    const double rebuilt_count = cluster_.sum_metric("store_rebuilt_chunks_total");
+    if (!is_snapshot) {
+      // The node then knows of no last write.
+      restart_server(0);
+      cluster_.run_for(kMinute);
+      disk.restore_snapshot(old_files);
+    }
+    for (const auto& [path, size] : disk.get_file_sizes()) {
+      if (!old_files.contains(path)) ASSERT_TRUE(disk.remove_file(path).ok());
+    }
+    cluster_.run_for(9 * kSecond);
+    EXPECT_EQ(cluster_.sum_metric("store_rebuilt_chunks_total"), rebuilt_count + lost_count) << is_snapshot;
+  }
   expect_two_more_losses_are_survived();
 }
 
