@@ -15,7 +15,7 @@ struct StopAssessment {
   std::vector<std::string> risks;  // Stopping is safe if there is none.
   std::vector<std::string> notes;
   std::set<std::string> stopped_nodes;  // The other nodes that were not relied on.
-  uint64_t maintenance_epoch = 0;  // Of the schedule at the start of the assessment.
+  uint64_t maintenance_epoch = 0;       // Of the schedule at the start of the assessment.
 };
 
 // Returns NotFound for an unknown `node`. `etcd` must outlive the task.

@@ -544,9 +544,10 @@ void Replication::report_witnesses(pb::NodeStatus& status) const {
     return;
   for (const auto& [name, peer] : peers_) {
     if (peer.state || !(replica_.get_layout()->get_shards(name) & replica_.get_current_shards())) continue;
-    raise_alert(status, "index_unavailable",
-                fmt::format("the index replica cannot write without {}, because it needs {} witnesses and {} answer",
-                            name, witnesses.write_quorum(), witnesses.nodes_size()));
+    raise_alert(
+        status, "index_unavailable",
+        fmt::format("the index replica cannot write without {}, because it needs {} witnesses and {} answer",
+                    name, witnesses.write_quorum(), witnesses.nodes_size()));
   }
 }
 

@@ -17,14 +17,17 @@ class SegmentChecker {
   SegmentChecker(const pb::CheckSegmentsRequest& request, Timestamp now, Timestamp retention_horizon)
       : node_(request.node()),
         unavailable_nodes_(request.unavailable_nodes().begin(), request.unavailable_nodes().end()),
-        now_(now), retention_horizon_(retention_horizon) {}
+        now_(now),
+        retention_horizon_(retention_horizon) {}
 
   void check_row(const pb::Row& row) {
     if (row.values().empty()) return;
     const auto value = parse_message<pb::CatalogValue>(split_values(row.values()).front());
     if (value.expires_at() <= now_ || value.value().find(node_) == std::string::npos) return;
     const auto segment = parse_message<pb::Segment>(value.value());
-    if (!validate_segment(segment).ok() || is_segment_empty(segment) || get_retention_start(segment) <= retention_horizon_) return;
+    if (!validate_segment(segment).ok() || is_segment_empty(segment) ||
+        get_retention_start(segment) <= retention_horizon_)
+      return;
     // The name can also be part of another holder's.
     if (std::ranges::count(segment.holders(), node_) == 0 &&
         std::ranges::count(segment.copies(), node_, &pb::Segment::Copy::holder) == 0)

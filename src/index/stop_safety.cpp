@@ -52,8 +52,9 @@ std::vector<std::string> list_index_stop_risks(const ClusterView& view, const st
                                 shard_count, fmt::join(other_nodes, ", ")));
   }
   if (!unwitnessed_replicas.empty()) {
-    risks.push_back(fmt::format("the index replicas {} would have too few witnesses to write without a third replica",
-                                fmt::join(unwitnessed_replicas, ", ")));
+    risks.push_back(
+        fmt::format("the index replicas {} would have too few witnesses to write without a third replica",
+                    fmt::join(unwitnessed_replicas, ", ")));
   }
   return risks;
 }

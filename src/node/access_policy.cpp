@@ -89,14 +89,15 @@ bool has_only_own_marks(const Message& request) {
   });
 }
 
-// A decommissioned node writes no data. It remains a replica, with its witnesses, until its shards have moved,
-// and verifies that its peers have its shards and chunks before it erases them.
+// A decommissioned node writes no data. It remains a replica, with its witnesses, until its shards have
+// moved, and verifies that its peers have its shards and chunks before it erases them.
 bool is_part_of_handover(std::string_view method, const Message& request, const pb::ShardMap& map) {
   if (method == kExchangeState.name)
     return parse_message<pb::ExchangeStateRequest>(request.body).shard_map().epoch() <= map.epoch();
   if (method == kListDigests.name || method == kReadDeletionLog.name || method == kGetWriteMarks.name)
     return holds_shard(map, request.peer_name);
-  if (method == kStoreWriteMarks.name) return holds_shard(map, request.peer_name) && has_only_own_marks(request);
+  if (method == kStoreWriteMarks.name)
+    return holds_shard(map, request.peer_name) && has_only_own_marks(request);
   if (method != kReadRows.name) return method == kCheckChunks.name;
   const pb::RowSelection selection = parse_message<pb::ReadRowsRequest>(request.body).selection();
   return holds_shard(map, request.peer_name) ||

@@ -10,7 +10,7 @@ inline constexpr RpcMethod<pb::AuditRequest, pb::Empty> kRequestAudit{"repair.re
                                                                       RpcDelivery::kDeferred};
 // Has only `new_segment_ids` or `held_chunks`. Earlier releases would take any kRequestAudit for an audit.
 inline constexpr RpcMethod<pb::AuditRequest, pb::AuditResponse> kAnnounceSegment{"repair.announce_segment",
-                                                                         RpcDelivery::kDeferred};
+                                                                                 RpcDelivery::kDeferred};
 inline constexpr Duration kAuditRpcTimeout = 5 * kSecond;
 // An auditor takes over the shards of this many consecutive failed successors at once.
 inline constexpr size_t kCheckedSuccessorCount = 24;

@@ -57,7 +57,8 @@ Task<StatusOr<ChunkDisk::Label>> ChunkDisk::read_label(std::string node, uint64_
   const std::string new_id = fmt::format("{:0{}x}", loop_.generate_random(), kLabelIdSize);
   co_return co_await run_job([&]() -> StatusOr<Label> {
     const std::string owner = format_directory_owner(node, cluster_id);
-    const StatusOr<SharedBytes> stored = read_checked_file(get_files(), kIdentityPath, kIdentityFormatVersion);
+    const StatusOr<SharedBytes> stored =
+        read_checked_file(get_files(), kIdentityPath, kIdentityFormatVersion);
     if (stored.ok() && as_text(stored->get_view()) != owner)
       return make_owner_error(as_text(stored->get_view()));
     // Releases up to 0.5.0 wrote this file only to a data directory.

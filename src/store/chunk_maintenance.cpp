@@ -132,7 +132,8 @@ Task<bool> is_orphan(NodeContext& context, const pb::Segment& segment, ChunkStor
   const pb::ChunkState& replacement = response->states(0);
   const pb::ChunkFile& file = replacement.file();
   if (!replacement.has_file() || !replacement.is_exact() ||
-      std::min(replacement.valid_size(), file.size()) < std::max(segment.chunk_size(), chunk->valid.last_piece_offset))
+      std::min(replacement.valid_size(), file.size()) <
+          std::max(segment.chunk_size(), chunk->valid.last_piece_offset))
     co_return false;
   // A link or a shared mount can give two nodes one file.
   const StatusOr<ChunkStore::FileState> local = co_await chunks.read_file_state(id);

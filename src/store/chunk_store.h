@@ -81,7 +81,8 @@ class ChunkStore {
 
   // The owner calls it every few seconds.
   void close_idle_files();
-  // Reads the start and size of the disk's next chunk in rotation, because an audit's answer comes from memory.
+  // Reads the start and size of the disk's next chunk in rotation, because an audit's answer comes from
+  // memory.
   Task<> probe_disk(ChunkDisk& disk);
 
   // Counts the events by which the inventory may have lost pieces that the catalog lists.

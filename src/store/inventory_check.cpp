@@ -32,12 +32,12 @@ void add_held_chunks(const NodeContext& context, const pb::Segment& segment, con
   }
 }
 
-Task<> InventoryCheck::check_continuously() {
+Task<> InventoryCheck::check_continuously(std::function<bool()> are_disks_loaded) {
   // A new node had no chunks to lose.
   if (context_.membership.is_new_node() && chunks_.get_loss_count() == 0) confirmed_loss_count_ = 0;
   while (true) {
     const uint64_t loss_count = chunks_.get_loss_count();
-    if (!is_complete() && co_await wait_for_all_chunks()) confirmed_loss_count_ = loss_count;
+    if (!is_complete() && are_disks_loaded() && co_await wait_for_all_chunks()) confirmed_loss_count_ = loss_count;
     co_await sleep_for(context_.loop, kPollInterval);
   }
 }
@@ -62,10 +62,10 @@ Task<bool> InventoryCheck::wait_for_all_chunks() {
       if (!held.ok() && !absl::IsFailedPrecondition(held.status()) &&
           2 * std::ranges::count_if(auditors, is_suspected) <= std::ssize(auditors) + 1)
         held = co_await scan_held_chunks(get_audited_range(rank, auditors.size()));
-      if (held.ok() && co_await has_chunks(*held))
-        continue;
+      if (held.ok() && co_await has_chunks(*held)) continue;
       pending_ranks.push_back(rank);
-      retry_delay = std::max(retry_delay, kPollInterval) + (held.ok() ? held->chunks_size() : 0) * kRetryDelayPerChunk;
+      retry_delay =
+          std::max(retry_delay, kPollInterval) + (held.ok() ? held->chunks_size() : 0) * kRetryDelayPerChunk;
     }
     if (retry_delay > 0) co_await sleep_for(context_.loop, retry_delay);
   }

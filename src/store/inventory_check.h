@@ -10,14 +10,15 @@ void add_held_chunks(const NodeContext& context, const pb::Segment& segment, con
                      pb::HeldChunks& held);
 
 // Confirms that this node has every chunk that the catalog lists for it, after its start and after each loss.
-// The holder keeps the result, so it does not depend on any auditor that may stop. Used on the event loop only.
+// The holder keeps the result, so it does not depend on any auditor that may stop. Used on the event loop
+// only.
 class InventoryCheck {
  public:
   InventoryCheck(NodeContext& context, Catalog& catalog, const ChunkStore& chunks)
       : context_(context), catalog_(catalog), chunks_(chunks) {}
 
-  // Never returns.
-  Task<> check_continuously();
+  // Starts a check only while `are_disks_loaded` holds. Never returns.
+  Task<> check_continuously(std::function<bool()> are_disks_loaded);
   bool is_complete() const { return confirmed_loss_count_ == chunks_.get_loss_count(); }
 
  private:

@@ -104,7 +104,8 @@ void SegmentAuditor::start_serving() {
                    unread_ids_.insert(request.new_segment_ids().begin(), request.new_segment_ids().end());
                  pb::AuditResponse response;
                  if (request.has_held_chunks()) {
-                   CO_ASSIGN_OR_RETURN(*response.mutable_held_chunks(), co_await list_held_chunks(request.held_chunks()));
+                   CO_ASSIGN_OR_RETURN(*response.mutable_held_chunks(),
+                                       co_await list_held_chunks(request.held_chunks()));
                  }
                  co_return response;
                });

@@ -78,7 +78,8 @@ class SegmentAuditor {
   RepairExecutor executor_;
   std::map<SegmentRange, Shard> shards_;
   std::set<uint64_t> unread_ids_;  // Of announced segments, and of those whose entry could not be read.
-  std::set<uint64_t> reading_ids_;  // The current audit has taken them from `unread_ids_`, and is reading them.
+  std::set<uint64_t>
+      reading_ids_;  // The current audit has taken them from `unread_ids_`, and is reading them.
   // Those of the latest repairs, which update their entries here before an audit updates `shards_`.
   std::vector<AuditedSegment> repaired_segments_;
   Scope requested_scope_ = {.has_all_nodes = true};

@@ -64,7 +64,8 @@ class StoreRole final : public Role {
     report_problems(status);
     report_metrics(status);
     std::set<std::string> incomplete_holders = auditor_.list_incomplete_holders();
-    if (!unverified_disks_.empty() || !inventory_check_.is_complete()) incomplete_holders.insert(context_.name);
+    if (!unverified_disks_.empty() || !inventory_check_.is_complete())
+      incomplete_holders.insert(context_.name);
     for (const std::string& node : incomplete_holders) status.add_incomplete_holders(node);
   }
 
@@ -86,7 +87,7 @@ class StoreRole final : public Role {
     context_.loop.spawn_task(sample_disk_usage());
     if (chunks_.get_disks().size() > 1) context_.loop.spawn_task(unload_hung_disks());
     auditor_.start_serving();
-    context_.loop.spawn_task(inventory_check_.check_continuously());
+    context_.loop.spawn_task(inventory_check_.check_continuously([this] { return unverified_disks_.empty(); }));
     start_chunk_maintenance(context_, catalog_, chunks_);
     is_serving_ = true;
     disks_changed_.notify_all();
@@ -178,7 +179,8 @@ class StoreRole final : public Role {
     for (const auto& query : request.queries()) {
       pb::ChunkState& state = *response.add_states() = chunks_.check_chunk(query);
       if (!query.needs_file()) continue;
-      const StatusOr<ChunkStore::FileState> file = co_await chunks_.read_file_state(from_proto(query.chunk()));
+      const StatusOr<ChunkStore::FileState> file =
+          co_await chunks_.read_file_state(from_proto(query.chunk()));
       if (file.ok()) *state.mutable_file() = describe_file(*file);
     }
     if (request.has_inventory()) {

@@ -191,7 +191,8 @@ TEST_F(MaintenanceTest, HolderStaysIncompleteAfterItsAuditorHasStopped) {
   while (!get_audited_range(rank, auditors.size()).contains(segment.id())) ++rank;
   std::erase(holders, auditors[rank]);
   if (auditors[rank] == api_node) api_node = "index2";
-  if (std::ranges::count(segment.holders(), auditors[rank]) == 0) ASSERT_TRUE(start_maintenance(holders.at(2)));
+  if (std::ranges::count(segment.holders(), auditors[rank]) == 0)
+    ASSERT_TRUE(start_maintenance(holders.at(2)));
   get_node(auditors[rank]).lose_power();
   reinstall_node(holders[0]);
   const auto is_rebuilt = [&] {
@@ -233,7 +234,8 @@ TEST_F(MaintenanceTest, LastWitnessesOfTwoReplicasAreUnsafeAndTheirLossIsReporte
   get_node("gateway3").lose_power();
   EXPECT_FALSE(write_entry().ok());
   cluster->run_for(10 * kSecond);
-  EXPECT_THAT(get_roles("index3").get_status().problems(), Contains(HasSubstr("cannot write without index1")));
+  EXPECT_THAT(get_roles("index3").get_status().problems(),
+              Contains(HasSubstr("cannot write without index1")));
 }
 
 TEST_F(MaintenanceTest, DecommissionedReplicaWritesBesideAReservedOne) {
@@ -267,8 +269,8 @@ class RandomMaintenanceTest : public MaintenanceTest, public ::testing::WithPara
     if (cluster->get_time() < script.due_time) return;
     if (script.step == kIdle) {
       const std::string server = fmt::format("index{}", 2 + random_() % 2);
-      script.decision =
-          start_task(get_node(server).get_context().loop, get_planner(server).start_maintenance({name, kHour}));
+      script.decision = start_task(get_node(server).get_context().loop,
+                                   get_planner(server).start_maintenance({name, kHour}));
       script.step = kRequested;
     } else if (script.step == kRequested && script.decision->is_ready()) {
       const StatusOr<MaintenanceDecision>& decision = script.decision->get_value();
@@ -321,7 +323,8 @@ TEST_P(RandomMaintenanceTest, ReinstallsAndOneCrashLoseNoSealedCall) {
     if (stopped_nodes_.contains(crashed)) continue;
     get_node(crashed).lose_power();
     run_scripts(static_cast<Duration>(random_() % (5 * kSecond)));
-    if (!get_node(crashed).is_running() && !stopped_nodes_.contains(crashed)) get_node(crashed).start_process();
+    if (!get_node(crashed).is_running() && !stopped_nodes_.contains(crashed))
+      get_node(crashed).start_process();
   }
   for (const std::string& name : stopped_nodes_) reinstall_node(name);
   cluster->run_for(2 * kMinute);

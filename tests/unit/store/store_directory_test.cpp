@@ -241,7 +241,8 @@ TEST_F(StoreDirectoryTest, RefusesTheDirectoryOfAnotherClusterOrAnotherNodesData
   for (const std::string& owner :
        {format_directory_owner("store0", cluster_id + 1), format_directory_owner("store9", cluster_id)}) {
     disks_[0][0].restore_snapshot({});
-    ASSERT_TRUE(replace_checked_file(disks_[0][0], kIdentityPath, kIdentityFormatVersion, as_bytes(owner)).ok());
+    ASSERT_TRUE(
+        replace_checked_file(disks_[0][0], kIdentityPath, kIdentityFormatVersion, as_bytes(owner)).ok());
     ASSERT_TRUE(replace_file(disks_[0][0], get_chunk_path({{1, 0}, 1}), as_bytes(owner)).ok());
     const SimulatedDisk::Snapshot files = disks_[0][0].take_snapshot();
     cluster_.run_for(10 * kMinute);
