@@ -284,6 +284,11 @@ groups:
         for: 15m
         labels: {severity: warning, kind: object_store_delayed}
         annotations: {summary: "{{ $labels.instance }} cannot move segments to the object store in time."}
+      - alert: CallcapObjectsUnreadable
+        expr: callcap_alert{kind="objects_unreadable"} == 1
+        for: 1m
+        labels: {severity: critical, kind: objects_unreadable}
+        annotations: {summary: "An API node cannot read the objects of {{ $labels.instance }}."}
       - alert: CallcapObjectsLost
         expr: callcap_alert{kind="objects_lost"} == 1
         for: 1m

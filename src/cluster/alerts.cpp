@@ -51,7 +51,8 @@ constexpr AlertKind kAlertKinds[] = {
     {"awaiting_repair", kProblem},
     {"unreadable_segments", kProblem},
     {"object_store_delayed", kWarning},
-    {"objects_lost", kWarning},
+    {"objects_unreadable", kProblem},
+    {"objects_lost", kProblem},
     // Index.
     {"index_storage_failed", kProblem},
     {"index_replica_stale", kProblem},

@@ -8,6 +8,7 @@
 #include "node/node_alerts.h"
 #include "rules/rule_store.h"
 #include "sniffer/mirror_role.h"
+#include "store/object_readers.h"
 #include "store/segment_migrator.h"
 #include "store/store_role.h"
 
@@ -26,6 +27,7 @@ NodeRoles::NodeRoles(NodeContext& context, const RoleResources& resources)
       store_client_(make_store_client(context, *index_client_)) {
   context.network.set_filter(access_policy_);
   context.loop.spawn_task(serve_write_marks(context, resources.credentials));
+  if (context.object_store) serve_object_checks(context);
   context.loop.spawn_task(start_storage_roles(resources));
   if (resources.is_store) start_role(make_mirror_role(context, *store_client_));
   if (resources.packet_source)

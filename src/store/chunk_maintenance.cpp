@@ -7,6 +7,7 @@
 #include "store/chunk_copies.h"
 #include "store/entry_rebuilder.h"
 #include "store/keep_markers.h"
+#include "store/object_readers.h"
 #include "store/retention_tiers.h"
 #include "store/schedule.h"
 #include "store/segment_catalog.h"
@@ -112,7 +113,11 @@ Task<> remove_expired_chunks(NodeContext& context, Catalog& catalog, ChunkStore&
 Task<bool> is_orphan(NodeContext& context, const pb::Segment& segment, ChunkStore& chunks,
                      SharedChunk chunk) {
   const ChunkId id = chunk->name.id;
-  if (is_segment_migrated(segment)) co_return true;
+  // The object is the only other copy.
+  if (is_segment_migrated(segment)) {
+    if ((co_await probe_object(context, segment)).ok()) co_return true;
+    co_return (co_await check_object_readers(context, segment, 1)).ok();
+  }
   if (id.index >= get_chunk_count(segment)) co_return false;
   if (is_segment_empty(segment)) co_return true;
   if (segment.holders(id.index) == context.name || has_copy(segment, id.index, context.name)) co_return false;

@@ -32,8 +32,11 @@ MigrationPlan plan_migrations(const std::vector<SegmentEntry>& entries,
     if (times.is_expired(segment)) {
       if (is_migrated || object) plan.expired_segments.push_back(segment);
     } else if (is_migrated) {
-      if (!object || object->object_size() != entry->object_size())
+      if (!object || object->object_size() != entry->object_size()) {
         plan.lost_keys.push_back(get_object_key(*entry));
+      } else if (!plan.latest_object || plan.latest_object->write_deadline() < entry->write_deadline()) {
+        plan.latest_object = *entry;
+      }
     } else {
       Migration migration;
       if (entry && entry->chunk_size() > 0 && entry->write_deadline() < times.due_deadline)

@@ -17,6 +17,7 @@ struct MigrationPlan {
   std::vector<pb::Segment> expired_segments;
   std::vector<std::string>
       lost_keys;  // Of the objects that the catalog names, and that are absent or resized.
+  std::optional<pb::Segment> latest_object;  // Of those that the catalog names.
   uint64_t object_count = 0;
   uint64_t object_byte_count = 0;
 };

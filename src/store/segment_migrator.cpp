@@ -10,6 +10,8 @@
 #include "store/audit_requests.h"
 #include "store/chunk_store.h"
 #include "store/migration_plan.h"
+#include "store/object_readers.h"
+#include "store/retention_claim.h"
 #include "store/schedule.h"
 #include "store/segment_health.h"
 #include "store/segment_object.h"
@@ -29,6 +31,8 @@ constexpr Duration kMinPassInterval = 5 * kSecond;
 constexpr Duration kMaxPassInterval = 10 * kMinute;
 constexpr Duration kMaxRetryInterval = kMinute;
 constexpr int kLagAlertPassCount = 6;
+constexpr size_t kMaxCheckedReaderCount = 16;  // Per object.
+constexpr char kUnreadableAlert[] = "objects_unreadable";
 
 bool is_expired(const NodeContext& context, const pb::Segment& segment) {
   return is_retention_over(context, get_retention_start(segment), segment.retention_limit());
@@ -60,7 +64,7 @@ Status check_readers(const ClusterView& view, const pb::NodeInfo& local_node) {
 
 class SegmentMigrator final : public Role {
  public:
-  SegmentMigrator(NodeContext& context, Catalog& catalog) : context_(context), catalog_(catalog) {}
+  SegmentMigrator(NodeContext& context, Catalog& catalog) : context_(context), catalog_(catalog), claims_(context) {}
 
   void start_serving() override {
     register_rpc(context_.network, kConfirmExpiry, [this](pb::Segment segment) -> Task<StatusOr<pb::Empty>> {
@@ -74,12 +78,13 @@ class SegmentMigrator final : public Role {
     const Duration lag = oldest_due_time_ == kMaxTimestamp ? 0 : context_.clock.get_time() - oldest_due_time_;
     if (!last_error_.ok()) {
       raise_alert(status, "object_store_delayed",
-                  "store: segments stay on the disks: " + get_message(last_error_));
+                  "store: cannot move or expire segments: " + get_message(last_error_));
     } else if (lag > kLagAlertPassCount * get_pass_interval() + get_segment_duration(context_.retention)) {
       raise_alert(status, "object_store_delayed",
                   fmt::format("store: segments stay on the disks, because their copying is {} s behind",
                               lag / kSecond));
     }
+    if (!read_error_.ok()) raise_alert(status, kUnreadableAlert, "store: " + get_message(read_error_));
     if (!totals_.lost_keys.empty()) {
       raise_alert(status, "objects_lost",
                   fmt::format("store: {} objects are missing or changed in the object store, such as {}",
@@ -120,7 +125,14 @@ class SegmentMigrator final : public Role {
     }
   }
 
-  // The store nodes with an object store divide the IDs evenly. Each also covers its unreachable successors.
+  // True if `node` is down, or if the readers can read this node's objects and not those of `node`.
+  Task<bool> needs_substitute(std::string node) {
+    const StatusOr<pb::NodeStatus> status = co_await context_.peers.call_rpc(node, kGetNodeStatus, {}, kRpcTimeout);
+    co_return !status.ok() ||
+        (read_error_.ok() && std::ranges::count(status->alerts(), kUnreadableAlert, &pb::Alert::kind) > 0);
+  }
+
+  // The store nodes with an object store divide the IDs evenly. Each also covers its failed successors.
   Task<std::vector<Share>> list_shares() {
     const std::vector<std::string> nodes =
         list_stores_after(*context_.membership.get_view(), "",
@@ -132,7 +144,7 @@ class SegmentMigrator final : public Role {
     do {
       shares.push_back({rank * share_size, rank + 1 == nodes.size() ? UINT64_MAX : (rank + 1) * share_size});
       rank = (rank + 1) % nodes.size();
-    } while (nodes[rank] != context_.name && !(co_await context_.peers.send_probe(nodes[rank])).ok());
+    } while (nodes[rank] != context_.name && co_await needs_substitute(nodes[rank]));
     co_return shares;
   }
 
@@ -157,7 +169,10 @@ class SegmentMigrator final : public Role {
   }
 
   Task<Status> run_pass(Timestamp deadline) {
-    CO_ASSIGN_OR_RETURN(totals_, co_await make_plan());
+    StatusOr<MigrationPlan> plan = co_await make_plan();
+    if (plan.ok()) totals_ = *std::move(plan);
+    co_await check_latest_object();
+    CO_RETURN_IF_ERROR(plan.status());
     std::deque<Migration> queue;
     std::ranges::move(std::exchange(totals_.migrations, {}), std::back_inserter(queue));
     oldest_due_time_ = kMaxTimestamp;
@@ -166,7 +181,12 @@ class SegmentMigrator final : public Role {
         oldest_due_time_ = std::min(oldest_due_time_,
                                     migration.local_segment->write_deadline() + context_.object_store_after);
     }
-    pass_error_.Update(co_await delete_expired_objects(std::exchange(totals_.expired_segments, {})));
+    std::vector<pb::Segment> expired_segments = std::exchange(totals_.expired_segments, {});
+    if (totals_.object_count > 0 || !queue.empty() || !expired_segments.empty()) {
+      // The claim precedes this installation's first object. The others' claims are read after their objects.
+      CO_ASSIGN_OR_RETURN(const RetentionClaims::Claim other_claim, co_await claims_.update_claims());
+      pass_error_.Update(co_await delete_expired_objects(std::move(expired_segments), other_claim));
+    }
 
     const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
     CO_RETURN_IF_ERROR(check_readers(*view, *view->find_node(context_.name)));
@@ -182,13 +202,28 @@ class SegmentMigrator final : public Role {
     co_return status;
   }
 
+  // Notices a reader that loses its access later, and the end of that.
+  Task<> check_latest_object() {
+    if (!totals_.latest_object || is_expired(context_, *totals_.latest_object)) {
+      if (totals_.migrations.empty()) read_error_ = absl::OkStatus();
+      co_return;
+    }
+    (co_await check_readers_of(*totals_.latest_object)).IgnoreError();
+  }
+
+  Task<Status> check_readers_of(pb::Segment migrated) {
+    const Status status = co_await check_object_readers(context_, std::move(migrated), kMaxCheckedReaderCount);
+    if (!absl::IsUnavailable(status)) read_error_ = status;
+    co_return status;
+  }
+
   Task<Status> run_migrations(std::deque<Migration>& queue, Timestamp deadline) {
     Status status;
     while (!queue.empty()) {
       const Migration migration = std::move(queue.front());
       queue.pop_front();
       status.Update(co_await migrate_segment(migration));
-      if (context_.loop.get_monotonic_time() >= deadline) break;
+      if (context_.loop.get_monotonic_time() >= deadline || !read_error_.ok()) break;
     }
     co_return status;
   }
@@ -207,6 +242,7 @@ class SegmentMigrator final : public Role {
 
   Task<Status> commit_object(pb::Segment migrated) {
     CO_RETURN_IF_ERROR(co_await verify_segment_object(context_, migrated));
+    CO_RETURN_IF_ERROR(co_await check_readers_of(migrated));
     CO_RETURN_IF_ERROR(co_await put_migrated_segment(catalog_, migrated));
     // The holders keep their chunks as long as the auditor has the previous entry.
     start_task(context_.loop, announce_segment(context_, migrated.id()));
@@ -252,19 +288,30 @@ class SegmentMigrator final : public Role {
   }
 
   // The entry goes first, so that an entry without its object always means a loss.
-  Task<Status> delete_expired_objects(std::vector<pb::Segment> segments) {
+  Task<Status> delete_expired_objects(std::vector<pb::Segment> segments, RetentionClaims::Claim other_claim) {
     if (segments.empty()) co_return absl::OkStatus();
     CO_ASSIGN_OR_RETURN(const Timestamp index_horizon, co_await catalog_.read_retention_horizon());
+    Status status;
     for (const pb::Segment& segment : segments) {
+      if (context_.clock.subtract_elapsed_time(limit_retention(other_claim.retention, segment.retention_limit())) <
+              segment.write_deadline() && other_claim.retention > context_.retention) {
+        status = absl::FailedPreconditionError(fmt::format(
+            "expired objects stay, because another installation with the same credentials and --object-store "
+            "has a retention of {} s; if it no longer exists, delete the object {}",
+            other_claim.retention / kSecond, other_claim.key));
+        continue;
+      }
       if (!co_await may_delete_object(segment, index_horizon)) continue;
       CO_RETURN_IF_ERROR(co_await delete_segment(catalog_, segment.id(), context_.clock.get_time()));
       CO_RETURN_IF_ERROR(co_await context_.object_store->delete_object(get_object_key(segment)));
     }
-    co_return absl::OkStatus();
+    co_return status;
   }
 
   NodeContext& context_;
   Catalog& catalog_;
+  RetentionClaims claims_;
+  Status read_error_;     // Of the latest check of the readers.
   MigrationPlan totals_;  // The latest plan, without its actions.
   Status pass_error_;     // The first of the current pass.
   Status last_error_;     // That of the latest complete pass.

@@ -16,6 +16,11 @@ constexpr Duration kRetention = 40 * kMinute;
 // Covers a segment's duration, the migration, and the removal of its chunks.
 constexpr Duration kMigrationDuration = 12 * kMinute;
 
+// Without the claims.
+size_t count_objects(const MemoryBucket& bucket) {
+  return std::ranges::count_if(bucket.objects, [](const auto& object) { return !object.first.starts_with("retention-"); });
+}
+
 class MigrationTest : public testing::Test {
  protected:
   std::set<std::string> list_alert_kinds() {
@@ -33,7 +38,7 @@ class MigrationTest : public testing::Test {
 
   void expect_all_migrated() {
     EXPECT_EQ(count_migrated_segments(), cluster_.get_segments().size());
-    EXPECT_EQ(bucket_.objects.size(), cluster_.get_segments().size());
+    EXPECT_EQ(count_objects(bucket_), cluster_.get_segments().size());
     EXPECT_EQ(cluster_.sum_metric("store_chunks"), 0);
     EXPECT_TRUE(cluster_.are_all_readable());
     EXPECT_THAT(list_alert_kinds(), IsEmpty());
@@ -48,6 +53,13 @@ class MigrationTest : public testing::Test {
     return cluster_.run_task(cluster_.get_client().read_block(**cluster_.get_writes().front().location));
   }
 
+  void use_other_bucket(const std::string& name) {
+    cluster_.set_bucket(name, other_bucket_);
+    cluster_.get_node(name).kill_process();
+    cluster_.get_node(name).start_process();
+  }
+
+  MemoryBucket other_bucket_;
   StoreCluster cluster_{7, {.retention = kRetention}, kMinute};
   MemoryBucket& bucket_ = cluster_.get_bucket();
 };
@@ -126,7 +138,7 @@ TEST_F(MigrationTest, DamagedObjectIsWrittenAgainBeforeAnyChunkIsRemoved) {
   bucket_.corrupts_writes = true;
   cluster_.write_slices(2, 3);
   cluster_.run_for(kMigrationDuration);
-  ASSERT_THAT(bucket_.objects, Not(IsEmpty()));
+  ASSERT_GT(count_objects(bucket_), 0);
   expect_all_local();
   EXPECT_THAT(list_alert_kinds(), ElementsAre("object_store_delayed"));
   bucket_.corrupts_writes = false;
@@ -184,11 +196,77 @@ TEST_F(MigrationTest, ObjectsExpireAndAKeptCopyStays) {
   bucket_.objects["0000000000000001-notes.txt"] = {1};
 
   cluster_.run_for(8 * kMinute);
-  EXPECT_EQ(bucket_.objects.size(), 2);
+  EXPECT_EQ(count_objects(bucket_), 2);
   EXPECT_TRUE(absl::IsNotFound(read_first_block().status()));
   cluster_.run_for(kRetention);
   EXPECT_TRUE(cluster_.is_readable(kept));
   EXPECT_THAT(list_alert_kinds(), IsEmpty());
+}
+
+TEST_F(MigrationTest, NothingMovesWhileAnApiNodeCannotReadTheObjects) {
+  other_bucket_.error = absl::FailedPreconditionError("SignatureDoesNotMatch");
+  use_other_bucket("relay");
+  cluster_.write_slices(2, 3);
+  cluster_.run_for(kMigrationDuration);
+  expect_all_local();
+  EXPECT_THAT(list_alert_kinds(), Contains("objects_unreadable"));
+  cluster_.set_bucket("relay", bucket_);
+  cluster_.get_node("relay").kill_process();
+  cluster_.get_node("relay").start_process();
+  cluster_.run_for(kMigrationDuration);
+  expect_all_migrated();
+}
+
+TEST_F(MigrationTest, ReaderThatLosesItsAccessIsReported) {
+  cluster_.write_slices(2, 3);
+  cluster_.run_for(kMigrationDuration);
+  use_other_bucket("gateway");
+  cluster_.run_for(kMinute);
+  EXPECT_THAT(list_alert_kinds(), ElementsAre("objects_unreadable"));
+}
+
+TEST_F(MigrationTest, StoresWithAnotherServiceMoveNoSegmentIntoIt) {
+  for (size_t index = 1; index < 7; ++index) use_other_bucket("store" + std::to_string(index));
+  cluster_.write_slices(2, 16);
+  EXPECT_TRUE(
+      cluster_.run_until([&] { return list_alert_kinds().contains("objects_unreadable"); }, kMigrationDuration));
+  cluster_.run_for(kMigrationDuration);
+  EXPECT_TRUE(cluster_.are_all_readable());
+  EXPECT_EQ(count_objects(bucket_), cluster_.get_segments().size());
+}
+
+TEST_F(MigrationTest, ChunksStayIfTheirObjectDisappearsBeforeTheirRemoval) {
+  cluster_.write_slices(1, 1);
+  const double chunk_count = cluster_.sum_metric("store_chunks");
+  while (count_migrated_segments() == 0) cluster_.run_for(kSecond);
+  bucket_.objects.clear();
+  cluster_.run_for(kMigrationDuration);
+  EXPECT_EQ(cluster_.sum_metric("store_chunks"), chunk_count);
+}
+
+TEST_F(MigrationTest, InstallationWithAShorterRetentionDeletesNoObjectOfAnother) {
+  cluster_.write_slices(2, 8);
+  cluster_.run_for(kMigrationDuration);
+  StoreCluster other(1, {.is_standalone = true, .retention = kMinute}, kMinute);
+  other.set_bucket("store0", bucket_);
+  other.get_store(0).kill_process();
+  other.get_store(0).start_process();
+  other.run_for(kRetention - kMinute);
+  expect_all_migrated();
+  EXPECT_THAT(other.get_status(other.get_store(0)).alerts(0).message(), HasSubstr("retention of 2400 s"));
+  other.run_for(kRetention);
+  EXPECT_EQ(count_objects(bucket_), 0);
+}
+
+TEST_F(MigrationTest, OwnEarlierRetentionDelaysNoExpiry) {
+  for (const auto& [name, node] : cluster_.get_nodes()) node->get_context().retention = kDay;
+  cluster_.write_slices(2, 3);
+  cluster_.run_for(2 * kMigrationDuration);
+  ASSERT_GT(count_objects(bucket_), 0);
+  for (const auto& [name, node] : cluster_.get_nodes()) node->get_context().retention = kRetention;
+  cluster_.run_for(kRetention);
+  EXPECT_EQ(count_objects(bucket_), 0);
+  EXPECT_EQ(bucket_.objects.size(), 1);
 }
 
 // Stands for a node whose clock has advanced too far.
@@ -208,9 +286,9 @@ TEST_F(MigrationTest, PayloadObjectsExpireFirst) {
   cluster_.write_slices(1, 1);
   cluster_.run_for(kMigrationDuration);
   expect_all_migrated();
-  EXPECT_EQ(bucket_.objects.size(), 2);
+  EXPECT_EQ(count_objects(bucket_), 2);
   cluster_.run_for(kMigrationDuration);
-  EXPECT_EQ(bucket_.objects.size(), 1);
+  EXPECT_EQ(count_objects(bucket_), 1);
   const pb::BlockLocation headers = cluster_.get_writes().front().location->value().successor();
   EXPECT_EQ(cluster_.run_task(cluster_.get_client().read_block(headers)).status(), absl::OkStatus());
 }
@@ -224,16 +302,17 @@ TEST(MigrationCrashTest, PowerLossOfAllStoresAtAnyStepLosesNothing) {
     MemoryBucket& bucket = cluster.get_bucket();
     cluster.write_slices(2, 1);
     cluster.run_for(6 * kMinute);
-    ASSERT_TRUE(cluster.run_until([&] { return bucket.started_write_count > 0; }, kMigrationDuration));
+    // The first write is that of the claim.
+    ASSERT_TRUE(cluster.run_until([&] { return bucket.started_write_count > 1; }, kMigrationDuration));
     cluster.run_for(delay);
     for (size_t index = 0; index < 4; ++index) cluster.get_store(index).lose_power();
-    crashed_states.emplace(!bucket.objects.empty(), is_segment_migrated(cluster.get_segments().at(0)));
+    crashed_states.emplace(count_objects(bucket) > 0, is_segment_migrated(cluster.get_segments().at(0)));
     for (size_t index = 0; index < 4; ++index) cluster.get_store(index).start_process();
     cluster.run_for(5 * kSecond);
     EXPECT_TRUE(cluster.are_all_readable());
     cluster.run_for(6 * kMinute);
     EXPECT_TRUE(cluster.are_all_readable());
-    EXPECT_EQ(bucket.objects.size(), 1);
+    EXPECT_EQ(count_objects(bucket), 1);
     EXPECT_EQ(cluster.sum_metric("store_chunks"), 0);
   }
   EXPECT_THAT(crashed_states,

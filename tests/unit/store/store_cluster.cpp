@@ -1,6 +1,7 @@
 #include "unit/store/store_cluster.h"
 
 #include "codec/block.h"
+#include "store/object_readers.h"
 #include "store/segment_catalog.h"
 #include "store/segment_migrator.h"
 #include "store/store_role.h"
@@ -135,14 +136,19 @@ SimulatedNode& StoreCluster::add_store(pb::NodeInfo info) {
     if (!roles->object_store) return roles;
     roles->migrator = make_segment_migrator(context, *roles->catalog);
     roles->migrator->start_serving();
+    register_rpc(context.network, kGetNodeStatus, [this, &context](pb::Empty /*request*/) -> Task<StatusOr<pb::NodeStatus>> {
+      co_return get_status(get_node(context.name));
+    });
     return roles;
   });
 }
 
 std::unique_ptr<ObjectStore> StoreCluster::connect_object_store(NodeContext& context) {
   if (!object_store_after_) return nullptr;
-  auto store = std::make_unique<MemoryObjectStore>(context.loop, bucket_);
+  const auto other = other_buckets_.find(context.name);
+  auto store = std::make_unique<MemoryObjectStore>(context.loop, other == other_buckets_.end() ? bucket_ : *other->second);
   context.object_store = store.get();
+  serve_object_checks(context);
   context.object_store_after = *object_store_after_;
   return store;
 }

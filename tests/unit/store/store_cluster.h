@@ -38,6 +38,8 @@ class StoreCluster : public SimulatedCluster {
   StoreOptions& get_store_options(const std::string& name) { return store_options_[name]; }
   MemoryCatalog& get_catalog() { return catalog_; }
   MemoryBucket& get_bucket() { return bucket_; }
+  // From its next start, the node has `bucket` instead, which must outlive the cluster.
+  void set_bucket(const std::string& name, MemoryBucket& bucket) { other_buckets_[name] = &bucket; }
   template <typename T>
   T run_task(Task<T> task) {
     return get_node("relay").run_task(std::move(task));
@@ -75,6 +77,7 @@ class StoreCluster : public SimulatedCluster {
   MemoryCatalog catalog_{*this, get_options().retention};
   std::optional<Duration> object_store_after_;
   MemoryBucket bucket_;
+  std::map<std::string, MemoryBucket*> other_buckets_;
   std::map<std::string, StoreOptions> store_options_;
   std::list<Write> writes_;
   size_t store_count_ = 0;
