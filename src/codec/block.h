@@ -23,7 +23,8 @@ struct BlockOptions {
 Bytes encode_block(std::span<const Fragment> fragments, const BlockOptions& options = {});
 
 // Returns the fragments of `block` in their original order, with identical tracks and frames. Payload offsets
-// may differ, and all fragments share one payload buffer. Returns DataLoss for a malformed block.
+// may differ, and all fragments share one payload buffer. Returns DataLoss for a malformed block, and
+// for one whose decoded content differs from its checksum.
 // Thread-safe.
 StatusOr<std::vector<Fragment>> decode_block(ByteView block);
 

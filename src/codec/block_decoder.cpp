@@ -2,6 +2,7 @@
 
 #include "codec/block.h"
 #include "codec/block_format.h"
+#include "codec/content_checksum.h"
 #include "codec/decoding_budget.h"
 #include "codec/derived_payloads.h"
 #include "codec/frame_normalizer.h"
@@ -157,6 +158,12 @@ StatusOr<std::vector<Fragment>> decode_block(ByteView block) {
       if (!packet_coder.read_packets(track, columns)) return make_error("packet columns");
       track.header = xor_header_with_first_packet(track);
     }
+  }
+  // The blocks of releases up to 0.5.0 end here, or continue with padding.
+  if (reader.read_fixed<uint8_t>() == kContentChecksumMarker &&
+      (reader.read_fixed<uint32_t>() != compute_content_checksum(fragments) || reader.has_failed())) {
+    return absl::DataLossError(
+        fmt::format("block of {} bytes decodes to other packets than were encoded", block.size()));
   }
   return fragments;
 }

@@ -2,6 +2,7 @@
 
 #include "codec/block.h"
 #include "codec/block_format.h"
+#include "codec/content_checksum.h"
 #include "codec/copy_finder.h"
 #include "codec/decoding_budget.h"
 #include "codec/frame_normalizer.h"
@@ -15,7 +16,7 @@ namespace {
 
 using namespace codec;
 
-constexpr size_t kMaxFramingSize = 64;  // The version and the sizes.
+constexpr size_t kMaxFramingSize = 64;  // The version, the sizes and the checksum.
 
 // Consecutive payloads of one section.
 using PayloadRun = std::span<const DistinctPayload>;
@@ -159,6 +160,10 @@ Bytes encode_block(std::span<const Fragment> fragments, const BlockOptions& opti
   writer.write_sized_bytes(stored_columns);
   for (const Bytes& section : sections) {
     if (!section.empty()) writer.write_sized_bytes(section);
+  }
+  if (options.version >= 3) {
+    writer.write_fixed(kContentChecksumMarker);
+    writer.write_fixed(compute_content_checksum(fragments));
   }
   block.resize(std::max(block.size(), budget.get_min_block_size()));
   return block;

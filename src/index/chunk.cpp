@@ -2,7 +2,6 @@
 
 #include "cluster/compression.h"
 #include "fragment/byte_stream.h"
-#include "index/record_codec.h"
 
 namespace callcap {
 namespace {
@@ -11,17 +10,13 @@ constexpr uint64_t kMaxChunkSize = uint64_t{1} << 31;
 // The first byte of a chunk that is no zstd frame.
 constexpr char kRecordCodecMarker = 1;
 
-struct CodedChunk {
-  uint64_t last_minute = 0;
-  uint64_t seal_count = 0;
-  std::string_view records;
-};
-
-std::optional<CodedChunk> parse_coded_chunk(std::string_view chunk) {
+// Returns the range code of a chunk that is no zstd frame.
+std::optional<std::string_view> find_coded_records(std::string_view chunk) {
   if (!chunk.starts_with(kRecordCodecMarker)) return std::nullopt;
   ByteReader reader(as_bytes(chunk.substr(1)));
-  const CodedChunk coded{reader.read_varint(), reader.read_varint(), as_text(reader.get_remaining())};
-  return reader.has_failed() ? std::nullopt : std::optional(coded);
+  reader.read_varint();  // The last minute.
+  reader.read_varint();  // The number of seals.
+  return reader.has_failed() ? std::nullopt : std::optional(as_text(reader.get_remaining()));
 }
 
 }  // namespace
@@ -54,7 +49,7 @@ pb::RowDigest get_chunk_digest(std::string_view chunk_key, std::string_view chun
   return digest;
 }
 
-std::string compress_chunk(std::string_view key, std::string_view values) {
+std::string compress_chunk(std::string_view key, std::string_view values, decltype(&encode_records) encode) {
   if (get_table(key) != Table::kLegs) return compress_frame(values);
   Timestamp last_time = 0;
   uint64_t seal_count = 0;
@@ -66,30 +61,22 @@ std::string compress_chunk(std::string_view key, std::string_view values) {
   std::string chunk(1, kRecordCodecMarker);
   append_varint(chunk, last_time / kMinute);
   append_varint(chunk, seal_count);
-  return encode_records(values, chunk) ? chunk : compress_frame(values);
+  const size_t header_size = chunk.size();
+  std::string decoded;
+  const bool is_exact = encode(values, chunk) &&
+                        decode_records(std::string_view(chunk).substr(header_size), decoded) && decoded == values;
+  return is_exact ? chunk : compress_frame(values);
 }
 
 Status decompress_chunk(std::string_view chunk_key, std::string_view chunk, std::string& values) {
   const size_t offset = values.size();
-  const std::optional<CodedChunk> coded = parse_coded_chunk(chunk);
+  const std::optional<std::string_view> coded = find_coded_records(chunk);
   const bool is_valid =
       coded && get_table(chunk_key) == Table::kLegs
-          ? decode_records(coded->records, values) && hash_text(std::string_view(values).substr(offset)) ==
+          ? decode_records(*coded, values) && hash_text(std::string_view(values).substr(offset)) ==
                                                           decode_key_integer(chunk_key, kLegKeySize)
           : decompress_frame(chunk, kMaxChunkSize, values);
   return is_valid ? absl::OkStatus() : absl::DataLossError("an index chunk is malformed");
-}
-
-std::optional<ChunkSummary> summarize_chunk(std::string_view chunk) {
-  std::string values;
-  if (const std::optional<CodedChunk> coded = parse_coded_chunk(chunk)) {
-    if (coded->seal_count != 0 && !decode_records(coded->records, values, coded->seal_count))
-      return std::nullopt;
-    return ChunkSummary{static_cast<Timestamp>(coded->last_minute * kMinute), std::move(values)};
-  }
-  if (!decompress_frame(chunk, kMaxChunkSize, values)) return std::nullopt;
-  LegRowSummary summary = summarize_leg_row(values);
-  return ChunkSummary{summary.last_time, std::move(summary.search_values)};
 }
 
 }  // namespace callcap

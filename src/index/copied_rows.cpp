@@ -11,10 +11,13 @@ std::optional<CopiedRow> prepare_row(std::span<const pb::RowDigest* const> chunk
   if (!is_leg_key(row.key)) return std::nullopt;
   std::string seals;
   for (const pb::RowDigest* listed : chunks) {
-    const std::optional<ChunkSummary> summary = summarize_chunk(listed->chunk());
-    if (!summary) return std::nullopt;
-    seals += summary->seals;
-    row.chunks.push_back({*listed, "", summary->last_time});
+    std::string values;
+    if (!decompress_chunk(make_chunk_key(*listed), listed->chunk(), values).ok() ||
+        make_row_digest(row.key, values).digest() != listed->digest())
+      return std::nullopt;
+    const LegRowSummary summary = summarize_leg_row(values);
+    seals += summary.search_values;
+    row.chunks.push_back({*listed, "", summary.last_time});
     row.chunks.back().content.swap(*row.chunks.back().digest.mutable_chunk());
   }
   row.search_mutations = make_search_mutations(row.key, seals);

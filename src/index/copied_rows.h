@@ -22,7 +22,7 @@ struct CopiedRow {
 };
 
 // Returns the rows of `chunks`, which are in the order of their keys. Omits a row if the content of one of
-// its chunks is absent or malformed.
+// its chunks is absent, malformed or does not match its digest.
 std::vector<CopiedRow> prepare_copied_rows(std::span<const pb::RowDigest* const> chunks);
 
 }  // namespace callcap

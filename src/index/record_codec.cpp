@@ -14,7 +14,7 @@ const ProbabilityTable& get_priors() {
   return priors;
 }
 
-// The order that gives the smallest chunks. A reader depends only on the position of the seals.
+// The order that gives the smallest chunks. Release 0.5.0 depends on the position of the seals.
 size_t get_fact_rank(pb::Record::FactCase fact) {
   constexpr std::array kFirstFacts = {pb::Record::kSeal, pb::Record::kLegState, pb::Record::kExpectation,
                                       pb::Record::kReceipt};
@@ -52,12 +52,12 @@ bool encode_records(std::string_view values, std::string& output) {
   return true;
 }
 
-bool decode_records(std::string_view input, std::string& values, size_t max_count) {
+bool decode_records(std::string_view input, std::string& values) {
   BinaryDecoder decoder(input);
   std::vector<RecordField> fields;
   fields.reserve(2 * input.size());
   RecordCoder coder(decoder, get_priors(), fields);
-  if (!coder.code_records(max_count)) return false;
+  if (!coder.code_records()) return false;
   std::string unsorted;
   unsorted.reserve(8 * fields.size());
   for (size_t index = 0; index < fields.size(); index = fields[index].end)

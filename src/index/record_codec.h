@@ -11,8 +11,7 @@ namespace callcap {
 std::optional<std::vector<RecordField>> list_coded_fields(std::string_view values);
 // Appends to `output`. Returns false if list_coded_fields refuses `values`.
 bool encode_records(std::string_view values, std::string& output);
-// Appends the first `max_count` records to `values`. The seals are first. Malformed `input` gives false or
-// other values.
-bool decode_records(std::string_view input, std::string& values, size_t max_count = SIZE_MAX);
+// Appends to `values`. Malformed `input` gives false or other values.
+bool decode_records(std::string_view input, std::string& values);
 
 }  // namespace callcap

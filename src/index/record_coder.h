@@ -25,9 +25,9 @@ class RecordCoder {
     links_.reserve(fields.capacity());
   }
 
-  // Stops after `max_count` records. Returns false if the input is malformed.
-  bool code_records(size_t max_count = SIZE_MAX) {
-    while (max_count-- > 0 && !has_failed_ && coder_.code_bit(kRecordContext, links_.size() < fields_.size()))
+  // Returns false if the input is malformed.
+  bool code_records() {
+    while (!has_failed_ && coder_.code_bit(kRecordContext, links_.size() < fields_.size()))
       code_field(kRecordContext, {1, FieldKind::kMessage}, kNone, 0, true);
     return !has_failed_;
   }

@@ -239,12 +239,19 @@ StatusOr<std::optional<RangeSet>> RowStore::salvage_rows(Timestamp now) {
       if (size >= kSalvageStepSize) return false;
       rows.push_back(make_row(std::string(key), ""));
     }
-    if (std::string values; decompress_chunk(chunk_key, chunk, values).ok())
+    if (std::string values; decompress_chunk(chunk_key, chunk, values).ok()) {
       rows.back().mutable_values()->append(values);
+    } else {
+      undecodable_positions_.add_ranges(get_key_positions({std::string(key), std::string(key)}));
+    }
     size += chunk.size();
     return true;
   }));
-  if (rows.empty()) return std::optional(find_damaged_positions(*reader));
+  if (rows.empty()) {
+    RangeSet positions = find_damaged_positions(*reader);
+    positions.add_ranges(std::exchange(undecodable_positions_, {}));
+    return std::optional(positions);
+  }
   for (pb::Row& row : rows) {
     // A buffered keep record must protect the row from expiry.
     row.mutable_values()->append(buffer_.get_values(row.key()));

@@ -99,6 +99,7 @@ class RowStore {
   std::mutex buffering_mutex_;
   std::atomic<ShardMask> written_shards_ = 0;
   std::unique_ptr<SalvageReader> salvage_reader_;
+  RangeSet undecodable_positions_;  // Of the chunks that the salvage could read but not decode.
   RangeSet corrupt_journal_times_;
   Timestamp replayed_write_mark_ = 0;
   Timestamp last_replayed_file_id_ = 0;

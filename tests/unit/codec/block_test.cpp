@@ -142,6 +142,29 @@ TEST(BlockTest, ReturnsDataLossOrValidFragmentsAfterAnyBitFlip) {
   }
 }
 
+TEST(BlockTest, NoBitFlipGivesOtherPackets) {
+  const auto list_packets = [](std::vector<Fragment> fragments) {
+    std::vector<std::pair<uint32_t, Bytes>> packets;
+    for (const Fragment& fragment : fragments) {
+      for (const Track& track : fragment.tracks) {
+        for (const PacketRecord& packet : track.packets) {
+          packets.emplace_back(packet.time_offset, Bytes(get_frame_size(track, packet)));
+          write_frame(fragment, track, packet, packets.back().second.data());
+        }
+      }
+    }
+    return packets;
+  };
+  const std::vector<Fragment> fragments = make_sample_call(SampleAudio::kMuLaw, 8);
+  Bytes block = encode_block(fragments);
+  for (size_t bit = 0; bit < 8 * block.size(); ++bit) {
+    block[bit / 8] ^= 1 << bit % 8;
+    const StatusOr<std::vector<Fragment>> decoded = decode_block(block);
+    ASSERT_TRUE(!decoded.ok() || list_packets(*decoded) == list_packets(fragments)) << bit;
+    block[bit / 8] ^= 1 << bit % 8;
+  }
+}
+
 TEST(BlockTest, PadsABlockThatWouldExceedTheDecodingBudget) {
   const Track track{.packets = std::vector<PacketRecord>(100'000, {.payload_size = 1})};
   const std::vector<Fragment> fragments = {{.tracks = {track}, .payloads = SharedBytes(Bytes(1))}};
@@ -155,6 +178,8 @@ TEST(BlockTest, PadsABlockThatWouldExceedTheDecodingBudget) {
 TEST(BlockTest, RejectsEveryTruncationAndAnUnknownVersion) {
   Bytes block = encode_block(make_sample_call(SampleAudio::kMuLaw, 20));
   for (size_t size = 0; size < block.size(); ++size) {
+    // Without its checksum, it is a block of release 0.5.0.
+    if (size == block.size() - 5) continue;
     EXPECT_TRUE(absl::IsDataLoss(decode_block(ByteView(block).first(size)).status())) << size;
   }
   block[0] = 9;

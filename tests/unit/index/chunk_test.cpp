@@ -7,6 +7,7 @@
 #include "base/files.h"
 #include "cluster/compression.h"
 #include "index/chunk_cache.h"
+#include "index/copied_rows.h"
 #include "index/record_codec.h"
 
 namespace callcap {
@@ -48,14 +49,35 @@ TEST(ChunkTest, ReadsTheSampleOfFormatVersion2) {
     EXPECT_EQ(make_chunk_key(make_row_digest(get_chunk_row_key(sample.key), sample.values)), sample.key);
 }
 
-TEST(ChunkTest, SummaryHasTheSealsAndTheLastMinuteInBothFormats) {
-  for (const SampleChunk& sample : read_sample_chunks()) {
-    const LegRowSummary expected = summarize_leg_row(sample.values);
+TEST(ChunkTest, CopyHasTheLastTimeAndIsRefusedUnlessItMatchesItsDigestInBothFormats) {
+  const std::vector<SampleChunk> samples = read_sample_chunks();
+  for (const SampleChunk& sample : samples) {
+    const auto prepare_rows = [&](const std::string& content) {
+      pb::RowDigest chunk = make_row_digest(get_chunk_row_key(sample.key), sample.values);
+      chunk.set_chunk(content);
+      return prepare_copied_rows(std::array{&std::as_const(chunk)});
+    };
     for (const std::string& chunk : {sample.chunk, compress_frame(sample.values)}) {
-      const ChunkSummary summary = summarize_chunk(chunk).value_or(ChunkSummary());
-      EXPECT_EQ(summary.seals, expected.search_values);
-      EXPECT_EQ(summary.last_time / kMinute, expected.last_time / kMinute);
+      EXPECT_EQ(prepare_rows(chunk).at(0).chunks.at(0).last_time / kMinute,
+                summarize_leg_row(sample.values).last_time / kMinute);
     }
+    const SampleChunk& other = samples[&sample == &samples[0]];
+    for (const std::string& chunk : {other.chunk, compress_frame(other.values)})
+      EXPECT_TRUE(prepare_rows(chunk).empty());
+  }
+}
+
+TEST(ChunkTest, FaultOfTheCoderGivesAChunkThatStillDecodes) {
+  const auto omit_last_record = [](std::string_view values, std::string& output) {
+    std::vector<std::string_view> records = split_values(values);
+    records.pop_back();
+    return encode_records(join_values(records), output);
+  };
+  for (const SampleChunk& sample : read_sample_chunks()) {
+    std::string values;
+    EXPECT_EQ(decompress_chunk(sample.key, compress_chunk(sample.key, sample.values, omit_last_record), values),
+              absl::OkStatus());
+    EXPECT_TRUE(values == sample.values);
   }
 }
 

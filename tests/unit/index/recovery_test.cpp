@@ -174,6 +174,22 @@ TEST_F(RecoveryTest, NoFileHasTheRowsOfACallThatIsDeletedAfterASalvageWithLosses
   EXPECT_FALSE(contains_fact(values, {pb::Record::kLegState, pb::Record::kFragment, pb::Record::kSeal}));
 }
 
+TEST_F(RecoveryTest, StandaloneNodeReportsAChunkThatDoesNotDecode) {
+  store_calls(1);
+  const std::vector<std::string> keys = list_keys("index1", "e");
+  get_node("index1").kill_process();
+  std::unique_ptr<KeyValueStore> tables = open_tables("index1");
+  ASSERT_TRUE(tables->write_batch({{Mutation::Kind::kPut, keys.at(keys.size() / 2), "no chunk"}}).ok());
+  ASSERT_TRUE(tables->sync_data().ok());
+  tables.reset();
+  get_node("index1").start_process();
+  cluster->run_for(20 * kSecond);
+  classify_calls();
+  cluster->run_for(kMinute);
+  EXPECT_THAT(get_alerts("index1"), HasSubstr("index_rows_lost"));
+  EXPECT_GT(classify_calls().complete_count, kCallCount - 5);
+}
+
 TEST_F(RecoveryTest, StandaloneNodeLosesNothingWithADamagedManifest) {
   store_calls(1);
   get_node("index1").kill_process();
