@@ -96,7 +96,12 @@ class StopAssessor {
   void check_store_pools() {
     std::set<const StorePool*> pools;
     for (const pb::NodeInfo& node : view_.get_nodes()) pools.insert(&view_.get_store_pool(node.name()));
-    const auto is_available = [this](const std::string& name) { return is_running(name); };
+    const auto is_available = [this](const std::string& name) {
+      return is_running(name) &&
+             std::ranges::none_of(statuses_.at(name)->metrics(), [](const pb::Metric& metric) {
+               return metric.name() == kWritableDisksMetric && metric.value() == 0;
+             });
+    };
     if (std::ranges::any_of(pools, [&](const StorePool* pool) {
           return pool->contains_node(node_.name()) && !can_pool_write(*pool, is_available);
         }))

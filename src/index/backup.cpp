@@ -154,6 +154,11 @@ Status encode_backup(KeyValueStore& tables, const std::vector<std::string>& jour
   ASSIGN_OR_RETURN(const pb::RepairProgress progress, read_progress(tables));
   if (progress.initialized_shards() == 0)
     return absl::FailedPreconditionError("the index replica has not caught up on any shard");
+  if (const ShardMask missing_shards = progress.assigned_shards() & ~progress.initialized_shards()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "the index replica has not caught up on {} of its shards; back up another node, or try again later",
+        std::popcount(missing_shards)));
+  }
   std::vector<RowView> journal_rows;
   Timestamp last_write_time = 0;
   for (const std::string& content : journal_files) {

@@ -64,7 +64,8 @@ std::string compress_chunk(std::string_view key, std::string_view values, declty
   const size_t header_size = chunk.size();
   std::string decoded;
   const bool is_exact = encode(values, chunk) &&
-                        decode_records(std::string_view(chunk).substr(header_size), decoded) && decoded == values;
+                        decode_records(std::string_view(chunk).substr(header_size), decoded) &&
+                        decoded == values;
   return is_exact ? chunk : compress_frame(values);
 }
 
@@ -74,7 +75,7 @@ Status decompress_chunk(std::string_view chunk_key, std::string_view chunk, std:
   const bool is_valid =
       coded && get_table(chunk_key) == Table::kLegs
           ? decode_records(*coded, values) && hash_text(std::string_view(values).substr(offset)) ==
-                                                          decode_key_integer(chunk_key, kLegKeySize)
+                                                  decode_key_integer(chunk_key, kLegKeySize)
           : decompress_frame(chunk, kMaxChunkSize, values);
   return is_valid ? absl::OkStatus() : absl::DataLossError("an index chunk is malformed");
 }

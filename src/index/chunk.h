@@ -13,8 +13,8 @@ std::string make_chunk_key(const pb::RowDigest& digest);
 std::string_view get_chunk_row_key(std::string_view chunk_key);
 pb::RowDigest get_chunk_digest(std::string_view chunk_key, std::string_view chunk);
 
-// Uses the result of `encode` only if it decodes to `values`, and otherwise zstd. Every replica computes the same
-// chunk, so a fault of the coder would destroy all copies.
+// Uses the result of `encode` only if it decodes to `values`, and otherwise zstd. Every replica computes the
+// same chunk, so a fault of the coder would destroy all copies.
 std::string compress_chunk(std::string_view key, std::string_view values,
                            decltype(&encode_records) encode = encode_records);
 // Appends the values of `chunk` to `values`.

@@ -275,6 +275,7 @@ std::shared_ptr<const ShardLayout> Replica::get_layout() {
   incoming_shards_ = layout->get_incoming_shards(context_.name);
   retired_shards_ = (retired_shards_ | current_shards_) & ~assigned_shards_;
   current_shards_ &= assigned_shards_;
+  progress_.set_assigned_shards(assigned_shards_);
   progress_.set_initialized_shards(progress_.initialized_shards() & assigned_shards_);
   progress_.set_stored_shards(progress_.stored_shards() | assigned_shards_ | incoming_shards_);
   progress_.set_copied_shards((progress_.copied_shards() & assigned_shards_) | incoming_shards_);
@@ -451,9 +452,11 @@ Task<> Replica::commit_batches() {
     if (mark.write_mark() != 0) batches.push_back(mark.SerializeAsString());
     const Future<Status> commit = std::exchange(next_commit_, Future<Status>(context_.loop));
     written_byte_count_ += std::exchange(queued_size_, 0);
+    commit_start_time_ = context_.loop.get_monotonic_time();
     write_status_ = co_await run_in_worker(context_.loop, WorkerPool::kIndex, [&] {
       return rows_.write_batches(batches, context_.clock.get_time());
     });
+    commit_start_time_ = kMaxTimestamp;
     if (!write_status_.ok()) last_interruption_time_ = context_.loop.get_monotonic_time();
     if (write_status_.ok() && mark.write_mark() != 0) write_mark_ = mark.write_mark();
     commit.set_value(write_status_);
@@ -605,6 +608,12 @@ void Replica::report_status(pb::NodeStatus& status) const {
     if (error->ok()) continue;
     status.set_is_ready(false);
     raise_alert(status, "index_storage_failed", "index storage failed: " + get_message(*error));
+  }
+  // Its clients have given up by then, so the replica is part of no write quorum.
+  if (const Duration delay = context_.loop.get_monotonic_time() - commit_start_time_;
+      delay > kIndexRpcTimeout) {
+    raise_alert(status, "index_storage_failed",
+                fmt::format("index storage is stalled: a write has been pending for {} s", delay / kSecond));
   }
   if (!lost_times_.is_empty()) {
     raise_alert(

@@ -146,6 +146,7 @@ class Replica {
   std::atomic<uint64_t> copy_count_ = 0;  // A copy counts before its rows are visible.
   uint64_t synced_copy_count_ = 0;
   std::vector<KeyRange> erased_ranges_;
+  Timestamp commit_start_time_ = kMaxTimestamp;  // Monotonic. Of the journal write that is pending.
   Status write_status_;
   Status corruption_status_;
   Status maintenance_status_;

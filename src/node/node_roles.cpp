@@ -27,7 +27,7 @@ NodeRoles::NodeRoles(NodeContext& context, const RoleResources& resources)
       store_client_(make_store_client(context, *index_client_)) {
   context.network.set_filter(access_policy_);
   context.loop.spawn_task(serve_write_marks(context, resources.credentials));
-  if (context.object_store) serve_object_checks(context);
+  serve_object_checks(context);
   context.loop.spawn_task(start_storage_roles(resources));
   if (resources.is_store) start_role(make_mirror_role(context, *store_client_));
   if (resources.packet_source)

@@ -67,6 +67,7 @@ class ChunkDisk {
   // Returns an error if a job has run for so long that the disk counts as failed.
   Status check_job_progress() const;
   bool accepts_chunks() const { return use_ != Use::kReadOnlyDataDirectory && loaded_id_.ok(); }
+  bool is_writable() const { return accepts_chunks() && write_status_.ok() && check_write_progress().ok(); }
   // True unless it has failed, lags or has only unreadable chunks.
   bool is_responsive() const;
 

@@ -37,7 +37,8 @@ Task<> InventoryCheck::check_continuously(std::function<bool()> are_disks_loaded
   if (context_.membership.is_new_node() && chunks_.get_loss_count() == 0) confirmed_loss_count_ = 0;
   while (true) {
     const uint64_t loss_count = chunks_.get_loss_count();
-    if (!is_complete() && are_disks_loaded() && co_await wait_for_all_chunks()) confirmed_loss_count_ = loss_count;
+    if (!is_complete() && are_disks_loaded() && co_await wait_for_all_chunks())
+      confirmed_loss_count_ = loss_count;
     co_await sleep_for(context_.loop, kPollInterval);
   }
 }

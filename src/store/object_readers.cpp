@@ -46,9 +46,11 @@ Task<Status> check_object_readers(NodeContext& context, pb::Segment segment, siz
   const std::vector<StatusOr<pb::Empty>> results = co_await wait_for_all(context.loop, std::move(probes));
   for (size_t index = 0; index < results.size(); ++index) {
     if (absl::IsFailedPrecondition(results[index].status()))
-      co_return add_context(results[index].status(), fmt::format("node {} cannot read an object", readers[index]));
+      co_return add_context(results[index].status(),
+                            fmt::format("node {} cannot read an object", readers[index]));
   }
-  if (std::ranges::any_of(results, [](const auto& result) { return result.ok(); })) co_return absl::OkStatus();
+  if (std::ranges::any_of(results, [](const auto& result) { return result.ok(); }))
+    co_return absl::OkStatus();
   co_return absl::UnavailableError("no node with --http-listen confirms that it can read an object");
 }
 

@@ -21,7 +21,8 @@ Task<StatusOr<SharedBytes>> read_claim_content(size_t size) { co_return SharedBy
 Task<StatusOr<uint64_t>> RetentionClaims::read_installation_id() {
   if (!context_.is_standalone) {
     const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
-    const pb::NodeInfo& first_node = *std::ranges::min_element(view->get_nodes(), {}, &pb::NodeInfo::registered_at);
+    const pb::NodeInfo& first_node =
+        *std::ranges::min_element(view->get_nodes(), {}, &pb::NodeInfo::registered_at);
     co_return hash_text(first_node.name(), first_node.registered_at());
   }
   const uint64_t new_id = context_.loop.generate_random();
@@ -31,8 +32,8 @@ Task<StatusOr<uint64_t>> RetentionClaims::read_installation_id() {
     if (content.ok()) return hash_text(as_text(content->get_view()));
     if (!absl::IsNotFound(content.status()) && !absl::IsDataLoss(content.status())) return content.status();
     const std::string text = fmt::to_string(new_id);
-    RETURN_IF_ERROR(
-        replace_checked_file(context_.disk, kInstallationIdPath, kInstallationIdFormatVersion, as_bytes(text)));
+    RETURN_IF_ERROR(replace_checked_file(context_.disk, kInstallationIdPath, kInstallationIdFormatVersion,
+                                         as_bytes(text)));
     return hash_text(text);
   });
 }

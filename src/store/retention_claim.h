@@ -5,9 +5,9 @@
 
 namespace callcap {
 
-// Installations with the same credentials share a key prefix, and nothing in an object says whose it is. So each
-// one stores a claim with its retention, and an object is deleted only once every claim permits that. Used on
-// the event loop only.
+// Installations with the same credentials share a key prefix, and nothing in an object says whose it is. So
+// each one stores a claim with its retention, and an object is deleted only once every claim permits that.
+// Used on the event loop only.
 class RetentionClaims {
  public:
   struct Claim {
@@ -17,8 +17,8 @@ class RetentionClaims {
 
   explicit RetentionClaims(NodeContext& context) : context_(context) {}
 
-  // Stores this installation's claim, and removes its earlier ones. Returns the longest claim of the others, or
-  // one with a retention of 0.
+  // Stores this installation's claim, and removes its earlier ones. Returns the longest claim of the others,
+  // or one with a retention of 0.
   Task<StatusOr<Claim>> update_claims();
 
  private:

@@ -64,7 +64,8 @@ Status check_readers(const ClusterView& view, const pb::NodeInfo& local_node) {
 
 class SegmentMigrator final : public Role {
  public:
-  SegmentMigrator(NodeContext& context, Catalog& catalog) : context_(context), catalog_(catalog), claims_(context) {}
+  SegmentMigrator(NodeContext& context, Catalog& catalog)
+      : context_(context), catalog_(catalog), claims_(context) {}
 
   void start_serving() override {
     register_rpc(context_.network, kConfirmExpiry, [this](pb::Segment segment) -> Task<StatusOr<pb::Empty>> {
@@ -127,7 +128,8 @@ class SegmentMigrator final : public Role {
 
   // True if `node` is down, or if the readers can read this node's objects and not those of `node`.
   Task<bool> needs_substitute(std::string node) {
-    const StatusOr<pb::NodeStatus> status = co_await context_.peers.call_rpc(node, kGetNodeStatus, {}, kRpcTimeout);
+    const StatusOr<pb::NodeStatus> status =
+        co_await context_.peers.call_rpc(node, kGetNodeStatus, {}, kRpcTimeout);
     co_return !status.ok() ||
         (read_error_.ok() && std::ranges::count(status->alerts(), kUnreadableAlert, &pb::Alert::kind) > 0);
   }
@@ -212,7 +214,8 @@ class SegmentMigrator final : public Role {
   }
 
   Task<Status> check_readers_of(pb::Segment migrated) {
-    const Status status = co_await check_object_readers(context_, std::move(migrated), kMaxCheckedReaderCount);
+    const Status status =
+        co_await check_object_readers(context_, std::move(migrated), kMaxCheckedReaderCount);
     if (!absl::IsUnavailable(status)) read_error_ = status;
     co_return status;
   }
@@ -293,8 +296,9 @@ class SegmentMigrator final : public Role {
     CO_ASSIGN_OR_RETURN(const Timestamp index_horizon, co_await catalog_.read_retention_horizon());
     Status status;
     for (const pb::Segment& segment : segments) {
-      if (context_.clock.subtract_elapsed_time(limit_retention(other_claim.retention, segment.retention_limit())) <
-              segment.write_deadline() && other_claim.retention > context_.retention) {
+      if (context_.clock.subtract_elapsed_time(
+              limit_retention(other_claim.retention, segment.retention_limit())) < segment.write_deadline() &&
+          other_claim.retention > context_.retention) {
         status = absl::FailedPreconditionError(fmt::format(
             "expired objects stay, because another installation with the same credentials and --object-store "
             "has a retention of {} s; if it no longer exists, delete the object {}",

@@ -6,6 +6,8 @@
 // What the store needs of the nodes that keep running while others are stopped. No I/O.
 namespace callcap {
 
+inline constexpr char kWritableDisksMetric[] = "store_writable_disks";
+
 using NodeNamePredicate = std::function<bool(const std::string&)>;
 
 // True if the chunks and copies on the available nodes determine all data of `segment`.

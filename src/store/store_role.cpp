@@ -9,6 +9,7 @@
 #include "store/placement.h"
 #include "store/segment_auditor.h"
 #include "store/slice_collector.h"
+#include "store/stop_safety.h"
 
 namespace callcap {
 namespace {
@@ -64,7 +65,9 @@ class StoreRole final : public Role {
     report_problems(status);
     report_metrics(status);
     std::set<std::string> incomplete_holders = auditor_.list_incomplete_holders();
-    if (!unverified_disks_.empty() || !inventory_check_.is_complete())
+    const auto is_stalled = [](const ChunkDisk& disk) { return !disk.check_write_progress().ok(); };
+    if (!unverified_disks_.empty() || !inventory_check_.is_complete() ||
+        std::ranges::any_of(chunks_.get_disks(), is_stalled))
       incomplete_holders.insert(context_.name);
     for (const std::string& node : incomplete_holders) status.add_incomplete_holders(node);
   }
@@ -87,7 +90,8 @@ class StoreRole final : public Role {
     context_.loop.spawn_task(sample_disk_usage());
     if (chunks_.get_disks().size() > 1) context_.loop.spawn_task(unload_hung_disks());
     auditor_.start_serving();
-    context_.loop.spawn_task(inventory_check_.check_continuously([this] { return unverified_disks_.empty(); }));
+    context_.loop.spawn_task(
+        inventory_check_.check_continuously([this] { return unverified_disks_.empty(); }));
     start_chunk_maintenance(context_, catalog_, chunks_);
     is_serving_ = true;
     disks_changed_.notify_all();
@@ -275,6 +279,9 @@ class StoreRole final : public Role {
                chunks_.get_disk_space().free_bytes);
     add_metric(status, "store_disk_total_bytes", "Capacity of the disks that take new chunks.",
                chunks_.get_disk_space().total_bytes);
+    add_metric(status, kWritableDisksMetric,
+               "Disks that take new chunks, and whose writes neither fail nor stall.",
+               std::ranges::count_if(chunks_.get_disks(), &ChunkDisk::is_writable));
     add_metric(status, "store_segments", "Segments that this node audits.", audit.segment_count);
     add_metric(status, "store_degraded_segments",
                "Audited segments with a damaged, unreachable or decommissioned chunk.", audit.degraded_count);

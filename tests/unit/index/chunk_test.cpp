@@ -75,8 +75,9 @@ TEST(ChunkTest, FaultOfTheCoderGivesAChunkThatStillDecodes) {
   };
   for (const SampleChunk& sample : read_sample_chunks()) {
     std::string values;
-    EXPECT_EQ(decompress_chunk(sample.key, compress_chunk(sample.key, sample.values, omit_last_record), values),
-              absl::OkStatus());
+    EXPECT_EQ(
+        decompress_chunk(sample.key, compress_chunk(sample.key, sample.values, omit_last_record), values),
+        absl::OkStatus());
     EXPECT_TRUE(values == sample.values);
   }
 }

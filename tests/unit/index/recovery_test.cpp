@@ -174,11 +174,32 @@ TEST_F(RecoveryTest, NoFileHasTheRowsOfACallThatIsDeletedAfterASalvageWithLosses
   EXPECT_FALSE(contains_fact(values, {pb::Record::kLegState, pb::Record::kFragment, pb::Record::kSeal}));
 }
 
+TEST_F(RecoveryTest, ReplicaThatLacksOneOfItsShardsGivesNoBackup) {
+  store_calls(3);
+  get_node("index1").kill_process();
+  const std::unique_ptr<KeyValueStore> tables = open_tables("index1");
+  const auto back_up_tables = [&] {
+    return encode_backup(*tables, {}, [](ByteView) { return absl::OkStatus(); });
+  };
+  ASSERT_EQ(back_up_tables(), absl::OkStatus());
+  pb::RepairProgress progress = read_progress(*tables).value();
+  progress.set_initialized_shards(progress.initialized_shards() & ~get_shard_bit(3));
+  ASSERT_TRUE(RowStore(get_node("index1").get_disk(), *tables, kDay).save_progress(progress).ok());
+  EXPECT_THAT(get_message(back_up_tables()), HasSubstr("has not caught up on 1 of its shards"));
+}
+
 TEST_F(RecoveryTest, StandaloneNodeReportsAChunkThatDoesNotDecode) {
   store_calls(1);
-  const std::vector<std::string> keys = list_keys("index1", "e");
   get_node("index1").kill_process();
   std::unique_ptr<KeyValueStore> tables = open_tables("index1");
+  std::vector<std::string> keys;
+  ASSERT_TRUE(tables
+                  ->scan_range(make_prefix_range(make_table_prefix(Table::kLegs)),
+                               [&](std::string_view key, std::string_view) {
+                                 keys.emplace_back(key);
+                                 return true;
+                               })
+                  .ok());
   ASSERT_TRUE(tables->write_batch({{Mutation::Kind::kPut, keys.at(keys.size() / 2), "no chunk"}}).ok());
   ASSERT_TRUE(tables->sync_data().ok());
   tables.reset();

@@ -109,6 +109,17 @@ TEST_F(MaintenanceTest, IndexNodeIsUnsafeWhileAnotherIsDownOrInMaintenance) {
   EXPECT_TRUE(start_maintenance("index2"));
 }
 
+TEST_F(MaintenanceTest, NodeWithAStalledDiskIsNeitherAReplicaNorAStore) {
+  get_node("index1").get_disk().set_latency(kHour, cluster->get_time() + 2 * kMinute);
+  send_call("call");
+  cluster->run_for(30 * kSecond);
+  EXPECT_THAT(list_risks("index2"),
+              Contains(HasSubstr("no quorum; their other unavailable replicas: index1")));
+  EXPECT_THAT(list_risks("index2"), Contains(HasSubstr("too few failure domains")));
+  cluster->run_for(3 * kMinute);
+  EXPECT_THAT(list_risks("index2"), IsEmpty());
+}
+
 TEST_F(MaintenanceTest, OnlyOneOfConcurrentRequestsToDifferentApiNodesSucceeds) {
   std::vector<Future<StatusOr<MaintenanceDecision>>> decisions;
   for (const char* name : {"index1", "index2", "index3"})

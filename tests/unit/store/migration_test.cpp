@@ -18,7 +18,8 @@ constexpr Duration kMigrationDuration = 12 * kMinute;
 
 // Without the claims.
 size_t count_objects(const MemoryBucket& bucket) {
-  return std::ranges::count_if(bucket.objects, [](const auto& object) { return !object.first.starts_with("retention-"); });
+  return std::ranges::count_if(bucket.objects,
+                               [](const auto& object) { return !object.first.starts_with("retention-"); });
 }
 
 class MigrationTest : public testing::Test {
@@ -228,8 +229,8 @@ TEST_F(MigrationTest, ReaderThatLosesItsAccessIsReported) {
 TEST_F(MigrationTest, StoresWithAnotherServiceMoveNoSegmentIntoIt) {
   for (size_t index = 1; index < 7; ++index) use_other_bucket("store" + std::to_string(index));
   cluster_.write_slices(2, 16);
-  EXPECT_TRUE(
-      cluster_.run_until([&] { return list_alert_kinds().contains("objects_unreadable"); }, kMigrationDuration));
+  EXPECT_TRUE(cluster_.run_until([&] { return list_alert_kinds().contains("objects_unreadable"); },
+                                 kMigrationDuration));
   cluster_.run_for(kMigrationDuration);
   EXPECT_TRUE(cluster_.are_all_readable());
   EXPECT_EQ(count_objects(bucket_), cluster_.get_segments().size());
@@ -253,7 +254,7 @@ TEST_F(MigrationTest, InstallationWithAShorterRetentionDeletesNoObjectOfAnother)
   other.get_store(0).start_process();
   other.run_for(kRetention - kMinute);
   expect_all_migrated();
-  EXPECT_THAT(other.get_status(other.get_store(0)).alerts(0).message(), HasSubstr("retention of 2400 s"));
+  EXPECT_THAT(other.get_status(other.get_store(0)).DebugString(), HasSubstr("retention of 2400 s"));
   other.run_for(kRetention);
   EXPECT_EQ(count_objects(bucket_), 0);
 }

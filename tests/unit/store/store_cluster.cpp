@@ -136,9 +136,10 @@ SimulatedNode& StoreCluster::add_store(pb::NodeInfo info) {
     if (!roles->object_store) return roles;
     roles->migrator = make_segment_migrator(context, *roles->catalog);
     roles->migrator->start_serving();
-    register_rpc(context.network, kGetNodeStatus, [this, &context](pb::Empty /*request*/) -> Task<StatusOr<pb::NodeStatus>> {
-      co_return get_status(get_node(context.name));
-    });
+    register_rpc(context.network, kGetNodeStatus,
+                 [this, &context](pb::Empty /*request*/) -> Task<StatusOr<pb::NodeStatus>> {
+                   co_return get_status(get_node(context.name));
+                 });
     return roles;
   });
 }
@@ -146,7 +147,8 @@ SimulatedNode& StoreCluster::add_store(pb::NodeInfo info) {
 std::unique_ptr<ObjectStore> StoreCluster::connect_object_store(NodeContext& context) {
   if (!object_store_after_) return nullptr;
   const auto other = other_buckets_.find(context.name);
-  auto store = std::make_unique<MemoryObjectStore>(context.loop, other == other_buckets_.end() ? bucket_ : *other->second);
+  auto store = std::make_unique<MemoryObjectStore>(context.loop,
+                                                   other == other_buckets_.end() ? bucket_ : *other->second);
   context.object_store = store.get();
   serve_object_checks(context);
   context.object_store_after = *object_store_after_;
