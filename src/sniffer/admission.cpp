@@ -31,6 +31,12 @@ constexpr double kLevelStepCount = 64;
 constexpr double kCallLimitThreshold = 0.5;
 constexpr double kCallLimitSlack = 16;
 
+constexpr const char* kStoreLoadReason = "store_load";
+constexpr size_t kCallCountSliceCount = 16;
+// For this time after the stores were overloaded, their capacity limits the calls from half of
+// kCallLimitThreshold. Otherwise the calls would exceed it again before their load is reported.
+constexpr Duration kStoreOverloadMemory = kMinute;
+
 // A call's media follows its admission by up to this many samples, so a burst of calls is admitted before its
 // load can be measured. Until then, each counts as a relayed G.711 call.
 constexpr size_t kBurstSampleCount = 10 * kSecond / AdmissionController::kSampleInterval;
@@ -63,6 +69,7 @@ Admission AdmissionController::update_admission(const LoadSample& sample) {
   };
   apply_limit(estimate_capacity(load.value), load.reason);
   apply_limit(update_burst_limit(load.value), get_nominal_call_utilization().reason);
+  apply_limit(update_store_limit(), kStoreLoadReason);
   const Utilization highest = std::max(load, get_backlog_utilization());
   if (highest.value > kSheddingThreshold) {
     const double level = std::max(0.0, (1 - highest.value) / (1 - kSheddingThreshold));
@@ -107,6 +114,31 @@ double AdmissionController::update_burst_limit(double load) {
   const bool carries_media =
       last.observation_count - first.observation_count > kMinMediaObservationRate * call_seconds;
   return carries_media ? burst_limits_.front() : kUnlimited;
+}
+
+// New calls would leave no capacity for the backlog of an overload. That of an outage sheds nothing, because
+// the stores had spare capacity before it.
+bool AdmissionController::is_draining_overload() const {
+  const LoadSample& last = samples_.back();
+  return last.time < last_store_overload_time_ + kStoreOverloadMemory && last.publish_lag > kGrowingLogLag;
+}
+
+// The stores report their load at least 10 s late, so it is compared with the calls of that time.
+double AdmissionController::update_store_limit() {
+  const LoadSample& last = samples_.back();
+  uint64_t& current_count = call_counts_[get_slice(last.capture_time)];
+  current_count = std::max(current_count, last.active_call_count);
+  if (call_counts_.size() > kCallCountSliceCount) call_counts_.erase(call_counts_.begin());
+
+  const auto& [utilization, slice] = last.store_load;
+  const auto earlier_count = call_counts_.find(slice);
+  if (utilization > kSheddingThreshold || is_draining_overload()) last_store_overload_time_ = last.time;
+  const bool was_overloaded = last.time < last_store_overload_time_ + kStoreOverloadMemory;
+  if (earlier_count == call_counts_.end() || utilization <= kCallLimitThreshold / (was_overloaded ? 2 : 1))
+    return kUnlimited;
+  const double limit = kSheddingThreshold * earlier_count->second / utilization + kCallLimitSlack;
+  if (last.active_call_count >= limit) last_store_overload_time_ = last.time;
+  return limit;
 }
 
 AdmissionController::Utilization AdmissionController::get_nominal_call_utilization() const {
@@ -166,6 +198,7 @@ AdmissionController::Utilization AdmissionController::get_backlog_utilization() 
   const double log_size = last.log_size;
   return std::max<Utilization>(
       {{last.is_storage_full ? 1.0 : 0.0, "storage_full"},
+       {is_draining_overload() ? 1 : last.store_load.utilization, kStoreLoadReason},
        {last.fullest_table.get_utilization(), last.fullest_table.get_name()},
        {get_sustained_ring_fill() / kRingFillLimit, "ring_fill"},
        {log_size / options_.disk_budget, "disk_budget"},

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "base/table_use.h"
 #include "sniffer/sniffer_role.h"
@@ -66,6 +67,7 @@ struct LoadSample {
   Duration publish_lag = 0;
   size_t deferred_range_count = 0;
   bool is_storage_full = false;
+  StoreLoad store_load;
   TableUse fullest_table;
 };
 
@@ -100,11 +102,15 @@ class AdmissionController {
   // These return a limit on concurrent calls. `load` is the value of get_load_utilization.
   double estimate_capacity(double load) const;
   double update_burst_limit(double load);
+  double update_store_limit();
+  bool is_draining_overload() const;
   bool update_early_refusal();
 
   const SnifferOptions options_;
   std::deque<LoadSample> samples_;
   std::deque<double> burst_limits_;
+  std::map<int64_t, uint64_t> call_counts_;  // The highest in each recent slice.
+  Timestamp last_store_overload_time_ = -kMaxTimestamp;
   Timestamp last_local_binding_time_ = -kMaxTimestamp;
   bool refuses_early_ = false;
 };

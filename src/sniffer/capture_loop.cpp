@@ -237,6 +237,7 @@ std::optional<Admission> CaptureLoop::update_admission(Timestamp now) {
   load_.publish_lag = load_.capture_time - published_.time;
   load_.deferred_range_count = publisher_.get_deferred_range_count();
   load_.is_storage_full = store_.is_storage_full();
+  load_.store_load = store_.get_store_load();
   const Admission admission = admission_controller_.update_admission(load_);
   return std::exchange(admission_, admission) == admission ? std::nullopt : admission_;
 }
@@ -427,6 +428,8 @@ void CaptureLoop::report_metrics(pb::NodeStatus& status) const {
   add("buffered_bytes", "Packet bytes that wait for the end of their slice.",
       statistics_.buffered_byte_count);
   add("unstored_bytes", "Fragment bytes that wait for a store node.", publisher_.get_unstored_size());
+  add("store_utilization", "Share of the time that this node's encoders need for live fragments.",
+      load_.store_load.utilization);
   add("log_bytes", "Size of the retained capture log.", log_.get_size());
   add("checkpoint_bytes", "Size of the call state in the latest checkpoint.",
       appender_.get_checkpoint_size());

@@ -10,6 +10,10 @@ namespace {
 constexpr uint64_t kFileToCheckpointRatio = 8;
 constexpr uint64_t kMinFileSize = uint64_t{128} << 20;
 constexpr Duration kMaxFileDuration = 30 * kSecond;
+// An overlap waits for the mirror for up to the second of these times. After the first, it does so only while
+// the mirror is catching up.
+constexpr Duration kMinMirrorWait = kSecond;
+constexpr Duration kMaxMirrorWait = 15 * kSecond;
 
 }  // namespace
 
@@ -40,24 +44,45 @@ void LogAppender::start_file(const EncodedCheckpoint& checkpoint) {
 
 void LogAppender::start_overlap(EngineSnapshot snapshot) {
   snapshot.metadata.mutable_checkpoint()->set_has_overlap(true);
-  const uint64_t sequence = snapshot.metadata.sequence();
-  const Timestamp time = snapshot.metadata.end_time();
-  auto encode = [owned = std::move(snapshot)]() mutable { return encode_checkpoint(std::move(owned)); };
-  overlap_ = {sequence, time,
-              start_task(loop_, run_in_worker(loop_, WorkerPool::kBatches, std::move(encode)))};
+  overlap_ = {snapshot.metadata.sequence(), snapshot.metadata.end_time()};
+  loop_.spawn_task(encode_overlap_checkpoint(std::move(snapshot)));
+}
+
+Task<> LogAppender::encode_overlap_checkpoint(EngineSnapshot snapshot) {
+  EncodedCheckpoint checkpoint = co_await run_in_worker(
+      loop_, WorkerPool::kBatches, [&] { return encode_checkpoint(std::move(snapshot)); });
+  extend_next_file(checkpoint.batch);
+  for (const auto& [metadata, bytes] : overlap_->batches) extend_next_file(bytes);
+  overlap_->checkpoint = std::move(checkpoint);
+  overlap_->encoded_at = loop_.get_monotonic_time();
+  overlap_->initial_file_size = overlap_->file_size;
+}
+
+void LogAppender::extend_next_file(const SharedBytes& bytes) {
+  mirror_.send_next_file_chunk({get_slice(overlap_->time), overlap_->file_size, bytes});
+  overlap_->file_size += bytes.size();
+}
+
+// The batches of the next file are useless to the mirror until it has the start of that file.
+bool LogAppender::is_overlap_complete() const {
+  if (!overlap_->checkpoint) return false;
+  const size_t backlog = mirror_.get_next_file_backlog();
+  const Duration wait = loop_.get_monotonic_time() - overlap_->encoded_at;
+  return backlog == 0 || wait > (backlog < overlap_->initial_file_size ? kMaxMirrorWait : kMinMirrorWait);
 }
 
 Timestamp LogAppender::get_pending_checkpoint_time() const {
-  return overlap_ && !overlap_->checkpoint.is_ready() ? overlap_->time : 0;
+  return overlap_ && !is_overlap_complete() ? overlap_->time : 0;
 }
 
 BatchWrites LogAppender::write_batch(const pb::BatchMetadata& metadata, SharedBytes encoded_batch,
                                      bool is_deferrable) {
   if (metadata.pending_checkpoint_time() != 0) {
     overlap_->batches.emplace_back(metadata, encoded_batch);
+    if (overlap_->checkpoint) extend_next_file(encoded_batch);
   } else if (overlap_ && metadata.sequence() > overlap_->sequence) {
     const Overlap overlap = *std::exchange(overlap_, std::nullopt);
-    start_file(overlap.checkpoint.get_value());
+    start_file(*overlap.checkpoint);
     for (const auto& [repeated, bytes] : overlap.batches)
       append_chunk(repeated, bytes, /*is_deferrable=*/false);
     // The file is unreadable without this batch.

@@ -35,8 +35,9 @@ class LogAppender {
   bool is_checkpoint_due(Timestamp time) const;
   // Call it after the batch that `checkpoint` follows.
   void start_file(const EncodedCheckpoint& checkpoint);
-  // Encodes a checkpoint in the background. Later batches continue the current file until the first one
-  // without a pending_checkpoint_time, which starts the next file with the checkpoint and their repetition.
+  // Encodes a checkpoint and sends it to the mirror in the background. Later batches continue the current
+  // file until the first one without a pending_checkpoint_time, which starts the next file with the
+  // checkpoint and their repetition.
   void start_overlap(EngineSnapshot snapshot);
   // The value of that field for the next batch.
   Timestamp get_pending_checkpoint_time() const;
@@ -49,10 +50,17 @@ class LogAppender {
   struct Overlap {
     uint64_t sequence = 0;  // Of the checkpoint.
     Timestamp time = 0;
-    Future<EncodedCheckpoint> checkpoint;
+    std::optional<EncodedCheckpoint> checkpoint;
     std::vector<std::pair<pb::BatchMetadata, SharedBytes>> batches;
+    // The other members are set with `checkpoint`.
+    Timestamp encoded_at = 0;  // Monotonic.
+    uint64_t initial_file_size = 0;
+    uint64_t file_size = 0;  // Of the checkpoint and `batches`.
   };
 
+  Task<> encode_overlap_checkpoint(EngineSnapshot snapshot);
+  void extend_next_file(const SharedBytes& bytes);
+  bool is_overlap_complete() const;
   BatchWrites append_chunk(const pb::BatchMetadata& metadata, SharedBytes encoded_batch, bool is_deferrable);
 
   EventLoop& loop_;

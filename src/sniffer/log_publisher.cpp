@@ -5,7 +5,9 @@
 namespace callcap {
 namespace {
 
-constexpr Duration kMaxStoreDelay = 12 * kSecond;
+constexpr Duration kMaxStallDuration = 12 * kSecond;
+// While the stores make progress, output waits longer, because a replay stores shared payloads twice.
+constexpr Duration kMaxStoreDelay = 40 * kSecond;
 // Far below the timeout after which the index seals the calls of a node without coverage.
 constexpr Duration kMinReportedLag = 20 * kSecond;
 constexpr Duration kAcknowledgementPollInterval = 100 * kMillisecond;
@@ -105,7 +107,9 @@ Task<> LogPublisher::publish_withheld_receipts(DeferredRange& range) {
 
 bool LogPublisher::has_capacity() const {
   // Output that the local log could not give again stays in memory for as long as it fits.
-  const bool is_stalled = pipeline_.get_store_delay() > kMaxStoreDelay && log_.get_write_status().ok();
+  const bool is_stalled =
+      (pipeline_.get_stall_duration() > kMaxStallDuration || pipeline_.get_store_delay() > kMaxStoreDelay) &&
+      log_.get_write_status().ok();
   return !is_stalled && pipeline_.get_unstored_size() < memory_limit_ &&
          publisher_.get_backlog_size() < kMaxPublisherBacklog;
 }

@@ -24,17 +24,28 @@ LogReplay::LogReplay(NodeContext& context, StoreClient& store, Publisher& publis
       publisher_(publisher),
       log_(std::move(log)),
       start_(start),
-      pipeline_(context.loop, store, publisher, start, context.recording_rules),
+      pipeline_(context.loop, store, publisher, start, context.recording_rules, /*is_replay=*/true),
       crash_guard_(context.disk, fmt::format("replay-{:016x}", log_.id)),
-      unread_files_(std::move(files)) {
-  const auto later_files = unread_files_.upper_bound(get_slice(start.time));
-  if (later_files != unread_files_.begin())
-    unread_files_.erase(unread_files_.begin(), std::prev(later_files));
+      unread_files_(std::move(files)) {}
+
+void LogReplay::skip_published_files() {
+  auto first = unread_files_.upper_bound(get_slice(start_.time));
+  if (first == unread_files_.begin() || --first == unread_files_.begin()) return;
+  // Until its overlap has ended, the batches of a file are readable only in the previous one.
+  if (!BatchReader::open_file(context_.disk, log_.get_path(*first)).ok()) {
+    const auto previous = BatchReader::open_file(context_.disk, log_.get_path(*std::prev(first)));
+    if (previous.ok() && get_slice(previous->peek_last_metadata().pending_checkpoint_time()) == *first)
+      --first;
+  }
+  unread_files_.erase(unread_files_.begin(), first);
 }
 
 Task<bool> LogReplay::publish_until(LogProgress end, Records records) {
   EventLoop& loop = context_.loop;
-  co_await run_in_worker(loop, WorkerPool::kCompute, [this] { crash_guard_.start_activity(); });
+  co_await run_in_worker(loop, WorkerPool::kCompute, [this] {
+    crash_guard_.start_activity();
+    skip_published_files();
+  });
   LogProgress submitted = start_;
   while (!submitted.has_reached(end)) {
     while (pipeline_.get_unstored_size() > kMaxUnstoredSize ||

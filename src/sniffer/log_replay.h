@@ -28,6 +28,7 @@ class LogReplay {
  private:
   void skip_unreadable_range(const LogProgress& start, Timestamp end);
   // These block. replay_next returns nothing at the end of the log.
+  void skip_published_files();
   std::optional<BatchOutput> replay_next();
   std::optional<BatchOutput> replay_next_of_file();
   // True if the next file is readable, and has `batch` directly after its checkpoint.

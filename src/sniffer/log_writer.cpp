@@ -51,8 +51,12 @@ Future<Status> LogWriter::flush_chunks() {
   return start_commit();
 }
 
+Duration LogWriter::get_sync_delay() const {
+  return running_group_start_ ? loop_.get_monotonic_time() - *running_group_start_ : 0;
+}
+
 LogWriter::Group& LogWriter::get_next_group() {
-  if (!next_group_) next_group_ = Group{Future<Status>(loop_)};
+  if (!next_group_) next_group_ = Group{Future<Status>(loop_), loop_.get_monotonic_time()};
   return *next_group_;
 }
 
@@ -68,8 +72,11 @@ Task<> LogWriter::commit_groups() {
     co_await flush_requested_.wait_until([this] { return next_group_->is_flush_requested; },
                                          kMaxWriteDeferral);
     const Group group = *std::exchange(next_group_, std::nullopt);
+    running_group_start_ = group.start;
     Status status =
         co_await run_in_worker(loop_, WorkerPool::kLog, [&] { return commit_group(group); }, completion_);
+    running_group_start_.reset();
+    first_error_.Update(status);
     backlog_size_ -= group.size;
     checkpoint_backlog_size_ -= group.checkpoint_size;
     group.result.set_value(std::move(status));

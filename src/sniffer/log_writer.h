@@ -39,10 +39,15 @@ class LogWriter {
 
   const LogName& get_name() const { return name_; }
   size_t get_backlog_size() const { return backlog_size_; }
+  // How long the oldest unsynced chunk has waited.
+  Duration get_sync_delay() const;
+  // The first error of a write.
+  const Status& get_first_error() const { return first_error_; }
 
  private:
   struct Group {
     Future<Status> result;
+    Timestamp start = 0;  // Monotonic.
     std::map<int64_t, std::vector<LogChunk>> chunks_by_file;
     std::vector<int64_t> removed_files;
     size_t size = 0;
@@ -66,6 +71,8 @@ class LogWriter {
   size_t checkpoint_backlog_size_ = 0;
   std::optional<Group> next_group_;
   bool is_committing_ = false;
+  std::optional<Timestamp> running_group_start_;
+  Status first_error_;
   std::map<int64_t, std::shared_ptr<File>> open_files_;  // Used by the commit job only.
 };
 

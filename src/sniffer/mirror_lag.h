@@ -26,6 +26,8 @@ class MirrorLag {
   void add_overdue_acknowledgement(Timestamp now) { slow_until_ = now + kWindow; }
 
   bool is_slow(Timestamp now) const { return now < slow_until_; }
+  // False for a slow mirror that has kept up since then.
+  bool has_lagged_since(Timestamp time) const { return slow_until_ - kWindow >= time; }
 
  private:
   // Replacing a mirror leaves the log exposed for longer than one or two late batches do.

@@ -8,6 +8,7 @@
 #include "sniffer/log_replay.h"
 #include "sniffer/log_space.h"
 #include "sniffer/log_writer.h"
+#include "sniffer/mirror_lag.h"
 #include "sniffer/question_takeover.h"
 #include "sniffer/rpc_methods.h"
 
@@ -15,7 +16,11 @@ namespace callcap {
 namespace {
 
 constexpr const char* kMirrorDirectory = "mirror-log";
+// The unsynced bytes of one copy, and of all copies.
 constexpr size_t kMaxWriteBacklog = size_t{512} << 20;
+constexpr size_t kMaxTotalWriteBacklog = size_t{1} << 30;
+// With a longer delay, the owner would find this mirror slow.
+constexpr Duration kMaxSuccessorSyncDelay = kMaxWriteDeferral + MirrorLag::kMaxAcknowledgementDelay;
 // After this long without a write, the mirror asks the owner about the copy once per kProbeInterval.
 constexpr Duration kSilenceTimeout = 2 * kSecond;
 constexpr Duration kProbeInterval = kSecond;
@@ -35,6 +40,7 @@ struct StoredCopy {
   std::string owner;  // Empty if no file is readable. No owner answers for such a copy, so it is removed.
   uint64_t incarnation = 0;
   LogProgress log_end;
+  int64_t log_end_slice = 0;
 };
 
 StoredCopy read_stored_copy(Disk& disk, const LogName& log, const FileSlices& files) {
@@ -49,6 +55,7 @@ StoredCopy read_stored_copy(Disk& disk, const LogName& log, const FileSlices& fi
     copy.owner = checkpoint.node();
     copy.incarnation = checkpoint.incarnation();
     copy.log_end = {last_batch.sequence(), last_batch.end_time()};
+    copy.log_end_slice = slice;
   }
   return copy;
 }
@@ -105,6 +112,10 @@ class MirrorRole final : public Role {
       uint64_t& file_size = files[slice];
       if (end > file_size) size += end - std::exchange(file_size, end);
     }
+    // A later file is still incomplete.
+    int64_t get_last_readable_slice() const {
+      return files.contains(log_end_slice) ? log_end_slice : files.rbegin()->first;
+    }
     FileSlices get_file_slices() const {
       FileSlices slices;
       for (const auto& [slice, file_size] : files) slices.insert(slice);
@@ -122,6 +133,7 @@ class MirrorRole final : public Role {
     int64_t first_retained_slice = 0;
     LogProgress published;
     LogProgress log_end;
+    int64_t log_end_slice = 0;    // Of the file with that batch.
     Timestamp owner_log_end = 0;  // From the owner's latest answer to a probe.
     bool is_restored = false;     // Only an earlier process received writes for it.
     bool is_closed = false;
@@ -148,6 +160,7 @@ class MirrorRole final : public Role {
       });
       LogCopy& copy = add_copy(session_id, stored.owner, stored.incarnation, stored.files);
       copy.log_end = stored.log_end;
+      copy.log_end_slice = stored.log_end_slice;
       copy.is_restored = true;
     }
     co_await update_size_limit();
@@ -193,6 +206,20 @@ class MirrorRole final : public Role {
     return true;
   }
 
+  Status check_write_backlog(const pb::MirrorWriteRequest& request) const {
+    size_t size = 0;
+    Duration delay = 0;
+    for (const auto& [session_id, copy] : copies_) {
+      size += copy.writer.get_backlog_size();
+      delay = std::max(delay, copy.writer.get_sync_delay());
+    }
+    const bool starts_successor = request.is_successor() && !copies_.contains(request.session_id());
+    if (size < kMaxTotalWriteBacklog && !(starts_successor && delay > kMaxSuccessorSyncDelay))
+      return absl::OkStatus();
+    return absl::ResourceExhaustedError(fmt::format(
+        "the disk is too slow: {} bytes have waited for up to {} ms", size, delay / kMillisecond));
+  }
+
   Task<StatusOr<pb::MirrorWriteResponse>> write_chunk(WithAttachments<pb::MirrorWriteRequest> message) {
     const pb::MirrorWriteRequest& request = message.body;
     if (message.attachments.size() != 1 || request.file_slice() < request.first_retained_slice()) {
@@ -206,6 +233,7 @@ class MirrorRole final : public Role {
                       std::max(request.format_version(), 1U), kCaptureLogVersion));
     }
     co_await is_loaded_.wait_until_ready();
+    CO_RETURN_IF_ERROR(check_write_backlog(request));
     const size_t size = message.attachments[0].size();
     const bool is_on_time = request.log_end().time() - request.published().time() < kMaxNormalPublishLag;
     if (!make_space(size) && !(is_on_time && get_total_size() + size <= on_time_size_limit_)) {
@@ -217,9 +245,12 @@ class MirrorRole final : public Role {
                                            : add_copy(request.session_id(), request.node(),
                                                       request.incarnation(), {{request.file_slice(), 0}});
     if (copy.is_closed) co_return absl::FailedPreconditionError("the mirror has taken over this copy");
+    // The response to the failed write may have preceded the failure.
+    CO_RETURN_IF_ERROR(copy.writer.get_first_error());
     copy.last_owner_contact = copy.last_write_time = context_.loop.get_monotonic_time();
     copy.is_restored = false;
     copy.published.advance_to(from_proto(request.published()));
+    if (request.log_end().sequence() > copy.log_end.sequence) copy.log_end_slice = request.file_slice();
     copy.log_end.advance_to(from_proto(request.log_end()));
     copy.first_retained_slice = std::max(copy.first_retained_slice, request.first_retained_slice());
 
@@ -232,9 +263,12 @@ class MirrorRole final : public Role {
     const Future<Status> result = copy.writer.write_chunk(
         {request.file_slice(), request.offset(), message.attachments[0], request.is_deferrable()});
     copy.remove_files_before(copy.first_retained_slice);
-    co_await result.wait_until_ready();
-    CO_RETURN_IF_ERROR(result.get_value());
-    written_size_ += message.attachments[0].size();
+    const Timestamp start = context_.loop.get_monotonic_time();
+    response.set_is_unsynced(!co_await result.wait_until_ready(
+        request.sync_timeout() > 0 ? request.sync_timeout() : kMaxTimestamp));
+    response.set_sync_duration(context_.loop.get_monotonic_time() - start);
+    if (result.is_ready()) CO_RETURN_IF_ERROR(result.get_value());
+    written_size_ += size;
     co_return response;
   }
 
@@ -250,7 +284,7 @@ class MirrorRole final : public Role {
     if (!newest) co_return tail;
     tail.set_incarnation(newest->incarnation);
     tail.set_session_id(newest->writer.get_name().id);
-    tail.set_file_slice(newest->files.rbegin()->first);
+    tail.set_file_slice(newest->get_last_readable_slice());
     *(newest->is_restored ? tail.mutable_restored_log_end() : tail.mutable_log_end()) =
         to_proto(newest->log_end);
     co_return tail;
@@ -280,7 +314,7 @@ class MirrorRole final : public Role {
       spdlog::info("published the capture log of {}", copy.owner);
       copy.is_publishing = false;
       ++takeover_count_;
-      copy.remove_files_before(copy.files.rbegin()->first);
+      copy.remove_files_before(copy.get_last_readable_slice());
       co_await wait_for_final_action(copy, kFailedProbesBeforeRemoval);
     }
     copy.is_closed = true;

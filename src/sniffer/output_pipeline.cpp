@@ -67,16 +67,19 @@ Task<> OutputPipeline::store_fragment(EmittedFragment fragment, StoringBatch& ba
   pb::FragmentRecord& fact = fragment.get_fact();
   const int64_t slice = fact.slice();
   StatusOr<pb::BlockLocation> location;
+  const auto write_fragment =
+      is_replay_ ? &StoreClient::write_replayed_fragment : &StoreClient::write_fragment;
   ++active_write_count_;
   for (int failure_count = 0;;) {
     location =
-        co_await store_.write_fragment(fragment.placement_key, slice, fragment.content,
-                                       std::exchange(fragment.origin, {.policy = fragment.origin.policy}));
+        co_await (store_.*write_fragment)(fragment.placement_key, slice, fragment.content,
+                                          std::exchange(fragment.origin, {.policy = fragment.origin.policy}));
     if (location.ok() || absl::IsInvalidArgument(location.status())) break;
     co_await sleep_for(loop_, kStoreRetryDelay);
     if (++failure_count > kUnqueuedRetryCount) co_await wait_for_retry();
   }
   --active_write_count_;
+  last_store_time_ = loop_.get_monotonic_time();
   while (!queued_retries_.empty()) start_queued_retry();
   if (location.ok()) {
     *fact.mutable_location() = std::move(*location);
@@ -129,6 +132,10 @@ bool OutputPipeline::is_drained() {
 
 Duration OutputPipeline::get_store_delay() const {
   return storing_.empty() ? 0 : loop_.get_monotonic_time() - storing_.front().submitted_at;
+}
+
+Duration OutputPipeline::get_stall_duration() const {
+  return std::min(get_store_delay(), loop_.get_monotonic_time() - last_store_time_);
 }
 
 }  // namespace callcap

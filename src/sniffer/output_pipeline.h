@@ -16,8 +16,8 @@ namespace callcap {
 class OutputPipeline {
  public:
   OutputPipeline(EventLoop& loop, StoreClient& store, Publisher& publisher, LogProgress start,
-                 RuleFollower* rules = nullptr)
-      : loop_(loop), store_(store), publisher_(publisher), acknowledged_(start) {
+                 RuleFollower* rules = nullptr, bool is_replay = false)
+      : loop_(loop), store_(store), publisher_(publisher), is_replay_(is_replay), acknowledged_(start) {
     if (rules) filter_.emplace(loop, *rules);
   }
 
@@ -35,6 +35,8 @@ class OutputPipeline {
   size_t get_unstored_size() const { return unstored_size_; }
   // How long the oldest of those fragments has waited.
   Duration get_store_delay() const;
+  // The part of that time since the stores last acknowledged any fragment.
+  Duration get_stall_duration() const;
 
  private:
   struct StoringBatch {
@@ -58,6 +60,7 @@ class OutputPipeline {
   EventLoop& loop_;
   StoreClient& store_;
   Publisher& publisher_;
+  const bool is_replay_;
   std::optional<RecordingFilter> filter_;
   std::deque<StoringBatch> storing_;
   std::deque<PublishingBatch> publishing_;
@@ -65,6 +68,7 @@ class OutputPipeline {
   size_t active_write_count_ = 0;  // Unstored fragments that are not in `queued_retries_`.
   LogProgress acknowledged_;
   Timestamp receipt_horizon_ = 0;
+  Timestamp last_store_time_ = 0;  // Monotonic.
   uint64_t last_item_ = 0;
   size_t unstored_size_ = 0;
 };

@@ -14,17 +14,27 @@ constexpr size_t kMaxBatchSize = size_t{4} << 20;
 constexpr size_t kBurstSize = size_t{1} << 20;
 constexpr size_t kMaxBurstBatchCount = 32;
 constexpr size_t kMaxAttemptCount = 4;
-// A third concurrent copy would only add to a general overload.
-constexpr size_t kMaxConcurrentAttemptCount = 2;
 constexpr Duration kBatchingDelay = 5 * kMillisecond;
 constexpr Duration kMaxSendWindow = 1200 * kMillisecond;
 constexpr Duration kLateSendWindow = 500 * kMillisecond;
-constexpr int64_t kUrgentSliceOffset = 3;
 constexpr Duration kMinFailoverDelay = 4 * kSecond;
 constexpr Duration kProbeDelayAfterSlice = kFragmentFailoverDelay - 1500 * kMillisecond;
 constexpr Duration kMinProbeDelay = 500 * kMillisecond;
-constexpr Duration kSuspicionPollInterval = 400 * kMillisecond;
+constexpr Duration kProbeInterval = kSecond;
+// A reachable encoder may answer this much later than any for the previous slices, up to the second of these
+// times after the end of the slice, before its fragments are repeated.
+constexpr Duration kAcknowledgementMargin = 2500 * kMillisecond;
+constexpr Duration kMaxFailoverDelay = 11 * kSecond;
+// An encoder is avoided if it lags another by this much. Under a general overload all must stay in use,
+// because fragments that do not meet are stored twice.
+constexpr Duration kMaxEncoderLag = 2 * kSecond;
 constexpr Duration kWriteTimeout = 20 * kSecond;
+// For live fragments at an encoder that stays reachable. It outlasts the queue that an overload builds until
+// shedding takes effect, because fragments that are repeated as backlog store shared payloads twice.
+constexpr Duration kLiveWriteTimeout = 50 * kSecond;
+// An encoder answers this long before the timeout, so that a busy one is not suspected.
+constexpr Duration kResponseMargin = 2 * kSecond;
+constexpr Duration kUtilizationLifetime = kWriteTimeout + kSliceDuration;
 // Short, because a call's fragments do not meet while its senders disagree about a node.
 constexpr Duration kMaxEncoderBackoff = kMinute;
 // 2^16 divided by the golden ratio: any number of consecutive multiples is spread evenly modulo 2^16.
@@ -55,15 +65,20 @@ Task<> FragmentSender::expire_srtp_keys() {
 
 Task<StatusOr<pb::BlockLocation>> FragmentSender::write_fragment(uint64_t placement_key, int64_t slice,
                                                                  SerializedFragment fragment,
-                                                                 FragmentOrigin origin) {
+                                                                 FragmentOrigin origin, bool is_replayed) {
   CallKeys keys = srtp_keys_.merge_keys(placement_key, slice, {origin.srtp_keys});
-  // A store node encodes the fragments that it gets for a long past slice at once.
-  if (origin.is_urgent) slice -= kUrgentSliceOffset;
-  const bool is_backlog = get_time_until(slice, kMaxSliceEncodeDelay) < 0;
-  const Duration late_send_window = origin.is_urgent ? 0 : kLateSendWindow;
   const StoragePolicy policy = origin.policy;
+  const bool is_late = get_time_until(slice, kMaxSliceEncodeDelay) < 0;
+  if (is_replayed ? is_late : get_time_until(slice, kFragmentFailoverDelay) < 0) {
+    const auto write =
+        std::make_shared<Write>(Write{{placement_key, std::move(fragment), {}, std::move(keys), policy},
+                                      slice,
+                                      is_replayed,
+                                      Future<StatusOr<pb::BlockLocation>>(context_.loop)});
+    co_return co_await retry_write({}, write);
+  }
   EncoderPlanner::Placement placement;
-  if (origin.is_live && !is_backlog) {
+  if (origin.is_live && !is_late) {
     placement = co_await planner_.place_fragment(placement_key, slice, std::move(origin));
     if (!backoff_.is_healthy(placement.encoder)) placement = {};
   }
@@ -75,7 +90,7 @@ Task<StatusOr<pb::BlockLocation>> FragmentSender::write_fragment(uint64_t placem
   const BatchEntry entry =
       add_to_batch({*node, slice},
                    {placement_key, fragment, std::move(placement.peer_track_keys), std::move(keys), policy},
-                   is_backlog ? late_send_window : get_send_window(slice));
+                   is_late ? kLateSendWindow : get_send_window(slice));
   Batch& batch = *entry.batch;
   if (batch.first_attempts.empty()) context_.loop.spawn_task(resume_first_attempts(entry.batch));
   co_await Suspend{[&](std::coroutine_handle<> handle) { batch.first_attempts.push_back(handle); }};
@@ -83,54 +98,85 @@ Task<StatusOr<pb::BlockLocation>> FragmentSender::write_fragment(uint64_t placem
     StatusOr<pb::BlockLocation> location = get_location(entry);
     if (is_final_status(location.status())) co_return location;
     if (is_planned && !batch.response.get_value().ok()) backoff_.record_failure(*node);
+  } else if (context_.peers.is_suspected(*node)) {
+    backoff_.record_failure(*node);
   }
-  co_return co_await retry_write(entry, placement_key, std::move(fragment), policy);
+  const auto write =
+      std::make_shared<Write>(Write{.content = {placement_key, std::move(fragment), {}, {}, policy},
+                                    .slice = slice,
+                                    .result = Future<StatusOr<pb::BlockLocation>>(context_.loop),
+                                    .tried_nodes = {*node}});
+  co_return co_await retry_write(entry, write);
 }
 
 Task<StatusOr<pb::BlockLocation>> FragmentSender::retry_write(BatchEntry first_attempt,
-                                                              uint64_t placement_key,
-                                                              SerializedFragment fragment,
-                                                              StoragePolicy policy) {
-  const int64_t slice = first_attempt.batch->key.second;
-  std::vector<std::string> tried_nodes = {first_attempt.batch->key.first};
-  TaskGroup<StatusOr<pb::BlockLocation>> attempts(context_.loop);
-  Status status;
-  if (first_attempt.batch->response.is_ready()) {
-    status = get_location(first_attempt).status();
-  } else {
-    backoff_.record_failure(tried_nodes[0]);
-    attempts.add_task(wait_for_location(first_attempt));
-  }
-  while (true) {
-    std::optional<std::string> node;
-    const size_t suspected_count = std::ranges::count_if(
-        tried_nodes, [&](const std::string& tried) { return context_.peers.is_suspected(tried); });
-    if (attempts.get_pending_count() < kMaxConcurrentAttemptCount + suspected_count)
-      node = choose_node(placement_key, tried_nodes);
-    Duration timeout = kMaxTimestamp;
-    if (node) {
-      attempts.add_task(wait_for_location(
-          add_to_batch({*node, slice}, {placement_key, fragment, {}, {}, policy}, get_send_window(slice))));
-      tried_nodes.push_back(*node);
-      timeout = get_failover_timeout(slice);
-    } else if (attempts.get_pending_count() == 0) {
-      co_return status;
+                                                              std::shared_ptr<Write> write) {
+  const std::shared_ptr<Batch> batch = first_attempt.batch;
+  // The repetition for a node that has failed replaces that node's work. One for a busy node adds to it.
+  const bool has_failed =
+      batch && (batch->response.is_ready() ? !absl::IsDeadlineExceeded(get_location(first_attempt).status())
+                                           : context_.peers.is_suspected(batch->key.node));
+  context_.loop.spawn_task(try_further_nodes(write, std::move(first_attempt), has_failed));
+  co_await write->result.wait_until_ready();
+  write->content = {};
+  if (batch && !batch->response.is_ready() && !std::exchange(batch->is_overtaken, true))
+    context_.loop.spawn_task(penalize_if_unanswered(batch));
+  co_return write->result.get_value();
+}
+
+Task<> FragmentSender::try_further_nodes(std::shared_ptr<Write> write, BatchEntry previous_attempt,
+                                         bool starts_live) {
+  const uint64_t placement_key = write->content.placement_key;
+  const size_t size = write->content.estimate_sent_size();
+  TaskGroup<Status> attempts(context_.loop);
+  if (previous_attempt.batch) attempts.add_task(finish_attempt(std::move(previous_attempt), write));
+  Status status = absl::UnavailableError("the cluster has no store node");
+  while (!write->result.is_ready()) {
+    const std::optional<std::string> node = choose_node(placement_key, write->tried_nodes);
+    if (!node) break;
+    write->tried_nodes.push_back(*node);
+    const bool is_backlog = !std::exchange(starts_live, false) || context_.peers.is_suspected(*node);
+    if (is_backlog) {
+      BacklogWindow& window = get_window(*node);
+      const Future<Status> reservation = window.reserve_size(size, write->is_replayed);
+      co_await reservation.wait_until_ready();
+      status = reservation.get_value();
+      if (!status.ok()) continue;
+      if (write->result.is_ready()) {
+        window.release_size(size);
+        break;
+      }
     }
-    const bool ends_on_suspicion = node && !context_.peers.is_suspected(*node);
-    std::optional<StatusOr<pb::BlockLocation>> location;
-    do {
-      const Duration delay = ends_on_suspicion ? std::min(timeout, kSuspicionPollInterval) : timeout;
-      location = co_await attempts.take_next(delay);
-      timeout -= delay;
-    } while (!location && timeout > 0 && !context_.peers.is_suspected(*node));
-    if (!location) {
-      backoff_.record_failure(*node);
-    } else if (is_final_status(location->status())) {
-      co_return *std::move(location);
-    } else {
-      status = location->status();
-    }
+    const BatchEntry attempt = add_to_batch({*node, write->slice, is_backlog}, write->content,
+                                            is_backlog ? 0 : get_send_window(write->slice));
+    attempts.add_task(finish_attempt(attempt, write));
+    co_await attempt.batch->has_ended.wait_until_ready();
+    if (attempt.batch->response.is_ready() && is_final_status(get_location(attempt).status())) co_return;
   }
+  while (const std::optional<Status> result = co_await attempts.take_next()) status = *result;
+  if (!write->result.is_ready()) write->result.set_value(status);
+}
+
+Task<> FragmentSender::penalize_if_unanswered(std::shared_ptr<Batch> batch) {
+  if (!co_await batch->response.wait_until_ready(kMaxEncoderLag)) backoff_.record_failure(batch->key.node);
+}
+
+BacklogWindow& FragmentSender::get_window(const std::string& node) {
+  return windows_.try_emplace(node, context_.loop).first->second;
+}
+
+// The mean over the responses of one slice's duration, weighted by the sizes of their batches.
+StoreLoad FragmentSender::get_store_load() const {
+  const Timestamp start = context_.loop.get_monotonic_time() - kUtilizationLifetime;
+  StoreLoad load;
+  double size = 0;
+  for (const UtilizationSample& sample : utilization_samples_) {
+    if (sample.time < start) continue;
+    load = {load.utilization + sample.load.utilization * sample.size,
+            std::max(load.slice, sample.load.slice)};
+    size += sample.size;
+  }
+  return {load.utilization / std::max(size, 1.0), load.slice};
 }
 
 std::optional<std::string> FragmentSender::choose_node(uint64_t placement_key,
@@ -179,16 +225,24 @@ Duration FragmentSender::get_send_window(int64_t slice) const {
   return std::clamp<Duration>(get_time_until(slice, kFragmentSendDeadline), 0, kMaxSendWindow);
 }
 
-Duration FragmentSender::get_failover_timeout(int64_t slice) const {
-  return std::clamp(get_time_until(slice, kFragmentFailoverDelay), kMinFailoverDelay, kFragmentFailoverDelay);
+// Backlog waits for the live fragments of one slice, unless the encoder is overloaded.
+Duration FragmentSender::get_failover_timeout(const BatchKey& key) const {
+  if (key.is_backlog) return kFragmentFailoverDelay;
+  return std::clamp(get_time_until(key.slice, kFragmentFailoverDelay), kMinFailoverDelay,
+                    kFragmentFailoverDelay);
 }
 
 FragmentSender::BatchEntry FragmentSender::add_to_batch(const BatchKey& key, FragmentBatch::Entry fragment,
                                                         Duration send_window) {
   std::shared_ptr<Batch> batch = open_batches_[key];
-  if (!batch || batch->content.get_size() + fragment.estimate_sent_size() > kMaxBatchSize) {
-    batch = std::make_shared<Batch>(
-        Batch{.key = key, .response = Future<StatusOr<pb::WriteFragmentsResponse>>(context_.loop)});
+  // With two batches in a window, the encoder has work while the response to the first is on its way.
+  const size_t max_size =
+      key.is_backlog ? std::min(kMaxBatchSize, get_window(key.node).get_size() / 2) : kMaxBatchSize;
+  if (!batch || batch->content.get_size() + fragment.estimate_sent_size() > max_size) {
+    batch =
+        std::make_shared<Batch>(Batch{.key = key,
+                                      .response = Future<StatusOr<pb::WriteFragmentsResponse>>(context_.loop),
+                                      .has_ended = Future<bool>(context_.loop)});
     open_batches_[key] = batch;
     context_.loop.spawn_task(send_batch(batch, send_window));
   }
@@ -200,25 +254,36 @@ StatusOr<pb::BlockLocation> FragmentSender::get_location(const BatchEntry& entry
   const auto& [batch, index] = entry;
   const BatchKey& key = batch->key;
   const StatusOr<pb::WriteFragmentsResponse>& response = batch->response.get_value();
-  if (!response.ok()) return add_context(response.status(), "store node " + key.first);
+  if (!response.ok()) return add_context(response.status(), "store node " + key.node);
   if (std::ranges::binary_search(response->unrestored_indexes(), static_cast<uint32_t>(index)))
-    return absl::AbortedError(fmt::format("store node {} lacks payloads of slice {}", key.first, key.second));
+    return absl::AbortedError(fmt::format("store node {} lacks payloads of slice {}", key.node, key.slice));
+  if (std::ranges::binary_search(response->expired_indexes(), static_cast<uint32_t>(index)))
+    return absl::DeadlineExceededError(
+        fmt::format("store node {} was too busy for slice {}", key.node, key.slice));
   if (index >= response->locations_size() || response->locations(index).size() == 0) {
     return absl::InvalidArgumentError(
         fmt::format("store node {} refused a fragment of slice {}: it is malformed or exceeds {} MiB",
-                    key.first, key.second, kMaxPieceSize >> 20));
+                    key.node, key.slice, kMaxPieceSize >> 20));
   }
   return response->locations(index);
 }
 
-Task<StatusOr<pb::BlockLocation>> FragmentSender::wait_for_location(BatchEntry entry) {
-  co_await entry.batch->response.wait_until_ready();
-  co_return get_location(entry);
+Task<Status> FragmentSender::finish_attempt(BatchEntry attempt, std::shared_ptr<Write> write) {
+  co_await attempt.batch->response.wait_until_ready();
+  const StatusOr<pb::BlockLocation> location = get_location(attempt);
+  if (is_final_status(location.status())) write->result.set_value(location);
+  co_return location.status();
 }
 
 // A first attempt lasts until the call's other senders fail over too, even if its node is suspected.
 Task<> FragmentSender::resume_first_attempts(std::shared_ptr<Batch> batch) {
-  co_await batch->response.wait_until_ready(get_failover_timeout(batch->key.second));
+  const BatchKey& key = batch->key;
+  if (!co_await batch->response.wait_until_ready(get_failover_timeout(key)) &&
+      !context_.peers.is_suspected(key.node)) {
+    const Duration delay =
+        std::min(acknowledgement_delays_.get_maximum() + kAcknowledgementMargin, kMaxFailoverDelay);
+    co_await batch->response.wait_until_ready(get_time_until(key.slice, delay));
+  }
   for (const std::coroutine_handle<> handle : std::exchange(batch->first_attempts, {})) handle.resume();
 }
 
@@ -235,15 +300,42 @@ Task<> FragmentSender::send_batch(std::shared_ptr<Batch> batch, Duration send_wi
     open_batches_.erase(entry);
   }
   WithAttachments<pb::WriteFragmentsRequest> request = co_await batch->content.build_request(context_.loop);
-  request.body.set_slice(key.second);
+  request.body.set_slice(key.slice);
   request.body.set_sender(context_.name);
+  request.body.set_is_backlog(key.is_backlog);
+  const Duration timeout = key.is_backlog ? kWriteTimeout : kLiveWriteTimeout;
+  request.body.set_timeout(timeout - kResponseMargin);
   const uint64_t id = request.body.batch_id();
   if (id != 0) sent_batches_[id] = batch;
-  auto call = context_.peers.call_rpc(key.first, kWriteFragments, std::exchange(request, {}), kWriteTimeout);
-  context_.loop.spawn_task(probe_if_overdue(batch));
+  BacklogWindow& window = get_window(key.node);
+  const size_t reserved_size = window.get_reserved_size();
+  const Timestamp start = context_.loop.get_monotonic_time();
+  auto call = context_.peers.call_rpc(key.node, kWriteFragments, std::exchange(request, {}), timeout);
+  context_.loop.spawn_task(monitor_batch(batch));
   batch->response.set_value(co_await call);
+  batch->has_ended.set_value(true);
+  const StatusOr<pb::WriteFragmentsResponse>& response = batch->response.get_value();
+  if (key.is_backlog) {
+    if (response.ok()) {
+      window.add_response(*response, reserved_size, context_.loop.get_monotonic_time() - start);
+    } else {
+      window.add_failure(add_context(response.status(), "store node " + key.node));
+    }
+    window.release_size(batch->content.get_size());
+  } else if (response.ok()) {
+    record_response(*batch);
+  }
   sent_batches_.erase(id);
   batch->content = {};
+}
+
+void FragmentSender::record_response(const Batch& batch) {
+  const Timestamp now = context_.loop.get_monotonic_time();
+  acknowledgement_delays_.add_value(now, -get_time_until(batch.key.slice, 0));
+  // The encoder reports the median of this slice and the two before it.
+  utilization_samples_.push_back(
+      {now, batch.content.get_size(), {batch.response.get_value()->utilization(), batch.key.slice - 1}});
+  while (utilization_samples_.front().time <= now - kSliceDuration) utilization_samples_.pop_front();
 }
 
 Task<StatusOr<WithAttachments<pb::Empty>>> FragmentSender::read_fragments(pb::ReadFragmentsRequest request) {
@@ -252,12 +344,29 @@ Task<StatusOr<WithAttachments<pb::Empty>>> FragmentSender::read_fragments(pb::Re
   co_return batch->second->content.read_fragments(request);
 }
 
-// Makes an unreachable node suspected long before kWriteTimeout, so that failovers avoid it.
-Task<> FragmentSender::probe_if_overdue(std::shared_ptr<Batch> batch) {
+// Its probes make an unreachable node suspected long before kWriteTimeout, so that failovers avoid it.
+Task<> FragmentSender::monitor_batch(std::shared_ptr<Batch> batch) {
   const BatchKey& key = batch->key;
-  const Duration delay = std::max(kMinProbeDelay, get_time_until(key.second, kProbeDelayAfterSlice));
-  if (co_await batch->response.wait_until_ready(delay) || context_.peers.is_suspected(key.first)) co_return;
-  (co_await context_.peers.send_probe(key.first)).IgnoreError();
+  EventLoop& loop = context_.loop;
+  const Timestamp start = loop.get_monotonic_time();
+  const Timestamp failover_time = start + get_failover_timeout(key);
+  const Status timeout_error =
+      absl::DeadlineExceededError(fmt::format("{} has not stored slice {}", key.node, key.slice));
+  Duration delay = std::max(kMinProbeDelay, get_time_until(key.slice, kProbeDelayAfterSlice));
+  for (bool was_suspected = false; !co_await batch->response.wait_until_ready(delay);
+       delay = kProbeInterval) {
+    const bool needs_probe = !batch->has_ended.is_ready() && !context_.peers.is_suspected(key.node);
+    if (needs_probe) (co_await context_.peers.send_probe(key.node)).IgnoreError();
+    was_suspected |= context_.peers.is_suspected(key.node);
+    const Timestamp now = loop.get_monotonic_time();
+    if (batch->response.is_ready() || (!was_suspected && now < failover_time)) continue;
+    batch->has_ended.set_value(true);
+    if (key.is_backlog) {
+      get_window(key.node).add_failure(timeout_error);
+    } else if (was_suspected && now >= start + kWriteTimeout) {
+      batch->response.set_value(timeout_error);
+    }
+  }
 }
 
 }  // namespace callcap

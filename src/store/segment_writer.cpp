@@ -15,7 +15,6 @@
 namespace callcap {
 namespace {
 
-constexpr size_t kMaxStripeDataSize = size_t{16} << 20;
 // Every piece costs a request and a synced write, which the disk saved by smaller pieces does not justify.
 constexpr size_t kMinWidePieceSize = size_t{16} << 10;
 constexpr uint64_t kMinStripesPerDisk = 1024;
@@ -45,7 +44,7 @@ constexpr Duration kSpaceCheckIntervalPerHolder = 200 * kMillisecond;
 
 // A stripe that one full holder refuses takes space on the others, so it must be small relative to the disks.
 size_t get_stripe_size_limit(const StorePool& pool) {
-  size_t limit = kMaxStripeDataSize;
+  size_t limit = SIZE_MAX;
   for (const pb::NodeInfo* node : pool.get_nodes()) {
     if (node->disk_total_bytes() > 0)
       limit = std::min<size_t>(limit, node->disk_total_bytes() / kMinStripesPerDisk);
@@ -70,14 +69,17 @@ SegmentWriter::SegmentWriter(NodeContext& context, Catalog& catalog, Lifetime li
       domain_backoff_(context),
       queue_changed_(context.loop) {}
 
-SegmentWriter::PendingLocation SegmentWriter::add_block(SharedBytes block) {
+SegmentWriter::PendingLocation SegmentWriter::add_block(SharedBytes block, const BlockWriteOptions& options) {
   PendingLocation location(context_.loop);
   if (block.size() + kBlockTagSize > kMaxPieceSize) {
     location.set_value(absl::InvalidArgumentError(fmt::format(
         "block of {} bytes exceeds the limit of {} bytes", block.size(), kMaxPieceSize - kBlockTagSize)));
     return location;
   }
-  queue_.push_back({{std::move(block), generate_key(context_.loop)}, location});
+  if (options.measured_slice) load_.add_queued_size(*options.measured_slice, block.size());
+  BlockQueue& queue = options.is_backlog ? backlog_queue_ : live_queue_;
+  cancel_expired_blocks(queue.blocks);
+  queue.blocks.push_back({{std::move(block), generate_key(context_.loop)}, location, options});
   queue_changed_.notify_all();
   if (!std::exchange(is_processing_, true)) context_.loop.spawn_task(process_queue());
   return location;
@@ -89,11 +91,15 @@ Status SegmentWriter::get_recent_error() const {
 
 Task<> SegmentWriter::process_queue() {
   co_await sleep_for(context_.loop, 0);
-  while (!queue_.empty() || open_) {
-    if (!queue_.empty()) {
-      co_await commit_next_stripe();
+  while (true) {
+    cancel_expired_blocks(live_queue_.blocks);
+    cancel_expired_blocks(backlog_queue_.blocks);
+    if (BlockQueue& queue = live_queue_.blocks.empty() ? backlog_queue_ : live_queue_;
+        !queue.blocks.empty()) {
+      co_await commit_next_stripe(queue);
       continue;
     }
+    if (!open_) break;
     const Timestamp close_time =
         lifetime_ == Lifetime::kPermanent
             ? std::min(open_->rotation_time, last_stripe_time_ + kPermanentSegmentIdleTimeout)
@@ -107,55 +113,82 @@ Task<> SegmentWriter::process_queue() {
   is_processing_ = false;
 }
 
-Task<> SegmentWriter::commit_next_stripe() {
-  std::vector<PlaintextBlock> blocks;
-  std::vector<PendingLocation> results;
-  const size_t size_limit =
-      get_stripe_size_limit(context_.membership.get_view()->get_store_pools().get_site_pool(site_));
-  for (size_t data_size = 0; !queue_.empty(); queue_.pop_front()) {
-    data_size += queue_.front().block.bytes.size() + kBlockTagSize;
-    if (!blocks.empty() && data_size > size_limit) break;
-    blocks.push_back(std::move(queue_.front().block));
-    results.push_back(queue_.front().location);
-  }
+void SegmentWriter::cancel_expired_blocks(std::deque<QueuedBlock>& blocks) {
+  const Timestamp now = context_.loop.get_monotonic_time();
+  for (; !blocks.empty() && blocks.front().options.deadline < now; blocks.pop_front())
+    blocks.front().location.set_value(absl::CancelledError("the block was not written before its deadline"));
+}
 
+std::deque<SegmentWriter::QueuedBlock> SegmentWriter::take_stripe_blocks(BlockQueue& queue) {
+  std::deque<QueuedBlock> blocks;
+  const size_t size_limit =
+      std::min(queue.stripe_limit.get_size(),
+               get_stripe_size_limit(context_.membership.get_view()->get_store_pools().get_site_pool(site_)));
+  for (size_t data_size = 0; !queue.blocks.empty(); queue.blocks.pop_front()) {
+    data_size += queue.blocks.front().block.bytes.size() + kBlockTagSize;
+    if (!blocks.empty() && data_size > size_limit) break;
+    blocks.push_back(std::move(queue.blocks.front()));
+  }
+  return blocks;
+}
+
+Task<> SegmentWriter::commit_next_stripe(BlockQueue& queue) {
+  std::deque<QueuedBlock> blocks = take_stripe_blocks(queue);
   if (context_.loop.get_monotonic_time() < next_attempt_time_) {
-    for (const PendingLocation& result : results) result.set_value(last_status_);
+    for (const QueuedBlock& block : blocks) block.location.set_value(last_status_);
     co_return;
   }
-  StatusOr<Locations> locations = co_await write_stripe(blocks, kSlowHolderTimeout);
+  StatusOr<Locations> locations = co_await write_stripe(blocks, queue.stripe_limit, kSlowHolderTimeout);
   // Without an open segment, the failure was in placement or in the catalog, which a retry does not change.
   for (int attempt = 1; !locations.ok() && open_; ++attempt) {
     spdlog::warn("closing segment {:016x}: {}", open_->entry.segment.id(), get_message(locations.status()));
     close_segment();
     next_wide_time_ = context_.loop.get_monotonic_time() + kWideSegmentBackoff;
     if (attempt == kMaxAttemptCount) break;
+    // A timeout has lowered the limit.
+    queue.blocks.insert(queue.blocks.begin(), blocks.begin(), blocks.end());
+    cancel_expired_blocks(queue.blocks);
+    blocks = take_stripe_blocks(queue);
+    if (blocks.empty()) break;
     ++retry_count_;
-    locations = co_await write_stripe(blocks, kSlowHolderTimeout << attempt);
+    locations = co_await write_stripe(blocks, queue.stripe_limit, kSlowHolderTimeout << attempt);
   }
   last_status_ = locations.status();
   if (!locations.ok()) next_attempt_time_ = context_.loop.get_monotonic_time() + kFailureDelay;
   last_stripe_time_ = context_.clock.get_time();
-  for (size_t index = 0; index < results.size(); ++index) {
+  for (size_t index = 0; index < blocks.size(); ++index) {
     if (locations.ok()) {
-      results[index].set_value(std::move((*locations)[index]));
+      blocks[index].location.set_value(std::move((*locations)[index]));
     } else {
-      results[index].set_value(last_status_);
+      blocks[index].location.set_value(last_status_);
     }
   }
 }
 
 Task<StatusOr<SegmentWriter::Locations>> SegmentWriter::write_stripe(
-    const std::vector<PlaintextBlock>& blocks, Duration slow_holder_timeout) {
+    const std::deque<QueuedBlock>& queued_blocks, AdaptiveSizeLimit& limit, Duration slow_holder_timeout) {
+  std::vector<PlaintextBlock> blocks;
   size_t stripe_size = 0;
-  for (const PlaintextBlock& block : blocks) stripe_size += block.bytes.size();
+  for (const QueuedBlock& queued : queued_blocks)
+    stripe_size += blocks.emplace_back(queued.block).bytes.size();
   const size_t max_chunk_count = choose_max_chunk_count(stripe_size);
   if (open_ && needs_rotation(max_chunk_count)) close_segment();
   if (!open_) CO_RETURN_IF_ERROR(co_await open_segment(max_chunk_count));
+  const Timestamp start = context_.loop.get_monotonic_time();
   EncodedStripe stripe = co_await run_in_worker(context_.loop, WorkerPool::kCompute, [&] {
     return encode_stripe(open_->entry.segment, open_->tail, blocks);
   });
-  CO_RETURN_IF_ERROR(co_await append_pieces(stripe, slow_holder_timeout));
+  const Status status = co_await append_pieces(stripe, slow_holder_timeout);
+  const Timestamp end = context_.loop.get_monotonic_time();
+  if (status.ok() || end - start >= kAppendTimeout) limit.add_transfer(end, stripe_size, end - start);
+  CO_RETURN_IF_ERROR(status);
+  std::map<int64_t, size_t> slice_sizes;
+  for (const auto& [block, location, options] : queued_blocks) {
+    if (options.measured_slice && !block.bytes.empty())
+      slice_sizes[*options.measured_slice] += block.bytes.size();
+  }
+  for (const auto& [slice, size] : slice_sizes)
+    load_.add_written_size(slice, size, (end - start) * size / stripe_size);
   // After the deadline, an auditor may have fixed the segment's size without this stripe.
   if (context_.clock.get_time() > open_->entry.segment.write_deadline()) {
     co_return absl::AbortedError("the stripe completed after the write deadline of its segment");

@@ -3,13 +3,28 @@
 #include <deque>
 #include <set>
 
+#include "fragment/fragment.h"
 #include "runtime/synchronization.h"
+#include "store/adaptive_size_limit.h"
 #include "store/domain_backoff.h"
 #include "store/format_upgrade.h"
 #include "store/segment_catalog.h"
 #include "store/stripe.h"
+#include "store/write_load.h"
 
 namespace callcap {
+
+// A stripe is limited to the size that the holders write in this time.
+inline constexpr Duration kMaxStripeDuration = 4 * kSecond;
+// The same for a stripe of backlog, which delays the live stripes that follow it.
+inline constexpr Duration kMaxBacklogStripeDuration = 250 * kMillisecond;
+
+struct BlockWriteOptions {
+  bool is_backlog = false;  // The block is written only while no other kind waits.
+  // Monotonic. A block whose stripe has not started by then fails with Cancelled.
+  Timestamp deadline = kMaxTimestamp;
+  std::optional<int64_t> measured_slice;  // The slice toward whose utilization the block counts.
+};
 
 // Group-commits blocks as stripes to one open segment at a time. A stripe counts only when every holder has
 // synced its piece; otherwise it is written again to a new segment. Keeps nothing on the local disk. Used on
@@ -24,16 +39,25 @@ class SegmentWriter {
                 Duration retention_limit = 0);
 
   // Blocks added before the caller next suspends share a stripe. The caller bounds the queued bytes.
-  PendingLocation add_block(SharedBytes block);
+  PendingLocation add_block(SharedBytes block, const BlockWriteOptions& options = {});
 
   // The error of the most recent stripe, unless it is so old that senders have stopped retrying here.
   Status get_recent_error() const;
   uint64_t get_retry_count() const { return retry_count_; }
+  size_t get_backlog_stripe_size() const { return backlog_queue_.stripe_limit.get_size(); }
+  double get_utilization() const { return load_.get_utilization(get_slice(context_.clock.get_time())); }
 
  private:
+  static constexpr size_t kMaxStripeDataSize = size_t{16} << 20;
+
   struct QueuedBlock {
     PlaintextBlock block;
     PendingLocation location;
+    BlockWriteOptions options;
+  };
+  struct BlockQueue {
+    AdaptiveSizeLimit stripe_limit;
+    std::deque<QueuedBlock> blocks;
   };
   struct OpenSegment {
     SegmentEntry entry;
@@ -47,9 +71,12 @@ class SegmentWriter {
   using Locations = std::vector<pb::BlockLocation>;
 
   Task<> process_queue();
-  Task<> commit_next_stripe();
-  Task<StatusOr<Locations>> write_stripe(const std::vector<PlaintextBlock>& blocks,
-                                         Duration slow_holder_timeout);
+  // Fails the blocks at the front whose deadline has passed.
+  void cancel_expired_blocks(std::deque<QueuedBlock>& blocks);
+  std::deque<QueuedBlock> take_stripe_blocks(BlockQueue& queue);
+  Task<> commit_next_stripe(BlockQueue& queue);
+  Task<StatusOr<Locations>> write_stripe(const std::deque<QueuedBlock>& queued_blocks,
+                                         AdaptiveSizeLimit& limit, Duration slow_holder_timeout);
   Task<Status> append_pieces(const EncodedStripe& stripe, Duration slow_holder_timeout);
   Task<StatusOr<pb::Empty>> append_piece(std::string holder, WithAttachments<pb::AppendPieceRequest> request);
   void record_failure(const std::string& holder);
@@ -76,7 +103,9 @@ class SegmentWriter {
   std::set<std::string> full_holders_;
   Timestamp next_attempt_time_ = -kMaxTimestamp;  // Monotonic. Until then, stripes fail with `last_status_`.
   Timestamp next_wide_time_ = -kMaxTimestamp;     // Monotonic. Until then, new segments are narrow.
-  std::deque<QueuedBlock> queue_;
+  BlockQueue live_queue_{AdaptiveSizeLimit(kMaxStripeDuration, kMaxStripeDataSize, kMaxStripeDataSize)};
+  BlockQueue backlog_queue_{AdaptiveSizeLimit(kMaxBacklogStripeDuration, kMaxStripeDataSize)};
+  WriteLoad load_;
   Condition queue_changed_;
   bool is_processing_ = false;
   std::optional<OpenSegment> open_;

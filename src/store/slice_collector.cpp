@@ -14,12 +14,16 @@ constexpr size_t kMaxGroupSize = size_t{32} << 20;
 constexpr size_t kJobSize = size_t{40} << 20;
 // Lets fragments that several senders repeat at the same time meet.
 constexpr Duration kMinCollectionDuration = 100 * kMillisecond;
+// All senders together may have this many stripes of backlog here, so that the next stripe is always ready.
+constexpr size_t kBacklogWindowStripeCount = 4;
 
 }  // namespace
 
 Task<StatusOr<pb::WriteFragmentsResponse>> SliceCollector::write_fragments(
     WithAttachments<pb::WriteFragmentsRequest> request) {
   const pb::WriteFragmentsRequest& body = request.body;
+  const Timestamp start = context_.loop.get_monotonic_time();
+  const Timestamp deadline = body.timeout() > 0 ? start + std::min(body.timeout(), kHour) : kMaxTimestamp;
   size_t size = 0;
   for (const SharedBytes& attachment : request.attachments) size += attachment.size();
   CO_ASSIGN_OR_RETURN(
@@ -38,29 +42,48 @@ Task<StatusOr<pb::WriteFragmentsResponse>> SliceCollector::write_fragments(
   std::vector<PendingFragment> fragments;
   fragments.reserve(contents.size());
   for (uint32_t index = 0; index < contents.size(); ++index) {
-    fragments.push_back(add_fragment(body.slice(), body.placement_keys(index),
-                                     get_storage_policy(body, index),
-                                     {std::move(contents[index]), body.sender(), body.batch_id(), index}));
+    fragments.push_back(
+        add_fragment(body, {std::move(contents[index]), body.sender(), body.batch_id(), index}, deadline));
   }
 
   pb::WriteFragmentsResponse response;
+  if (body.is_backlog()) ++backlog_request_counts_[body.sender()];
+  const Status status = co_await wait_for_locations(fragments, deadline, response);
+  statistics_.buffered_size -= copied_size;
+  response.set_handling_duration(context_.loop.get_monotonic_time() - start);
+  response.set_utilization(static_cast<float>(writer_.get_utilization()));
+  if (body.is_backlog()) {
+    response.set_backlog_window(kBacklogWindowStripeCount * writer_.get_backlog_stripe_size() /
+                                backlog_request_counts_.size());
+    if (--backlog_request_counts_[body.sender()] == 0) backlog_request_counts_.erase(body.sender());
+  }
+  // A holder's or the catalog's Unavailable would make the sender suspect this node.
+  if (!status.ok()) co_return absl::AbortedError(status.message());
+  co_return response;
+}
+
+Task<Status> SliceCollector::wait_for_locations(std::span<const PendingFragment> fragments,
+                                                Timestamp deadline, pb::WriteFragmentsResponse& response) {
   Status status;
   for (const PendingFragment& fragment : fragments) {
-    co_await fragment.group.wait_until_ready();
+    pb::BlockLocation& location = *response.add_locations();
+    const Duration timeout =
+        deadline == kMaxTimestamp ? deadline : deadline - context_.loop.get_monotonic_time();
+    if (!co_await fragment.group.wait_until_ready(timeout) ||
+        absl::IsCancelled(fragment.group.get_value().status())) {
+      response.add_expired_indexes(response.locations_size() - 1);
+      continue;
+    }
     const StatusOr<StoredGroup>& group = fragment.group.get_value();
     // An oversized block gets an empty location, because no retry can store it.
     if (!absl::IsInvalidArgument(group.status())) status.Update(group.status());
-    pb::BlockLocation& location = *response.add_locations();
     if (!group.ok()) continue;
     const FragmentOutcome outcome = group->outcomes[fragment.index];
     if (outcome == FragmentOutcome::kEncoded) location = group->location;
     if (outcome == FragmentOutcome::kUnrestored)
       response.add_unrestored_indexes(response.locations_size() - 1);
   }
-  statistics_.buffered_size -= copied_size;
-  // A holder's or the catalog's Unavailable would make the sender suspect this node.
-  if (!status.ok()) co_return absl::AbortedError(status.message());
-  co_return response;
+  co_return status;
 }
 
 Task<> SliceCollector::expire_srtp_keys() {
@@ -70,16 +93,18 @@ Task<> SliceCollector::expire_srtp_keys() {
   }
 }
 
-SliceCollector::PendingFragment SliceCollector::add_fragment(int64_t slice, uint64_t placement_key,
-                                                             const StoragePolicy& policy,
-                                                             ReceivedFragment received) {
+SliceCollector::PendingFragment SliceCollector::add_fragment(const pb::WriteFragmentsRequest& request,
+                                                             ReceivedFragment received, Timestamp deadline) {
+  const int64_t slice = request.slice();
+  const uint64_t placement_key = request.placement_keys(static_cast<int>(received.index));
+  const StoragePolicy policy = get_storage_policy(request, received.index);
   const SerializedFragment& fragment = received.content;
   ++statistics_.fragment_count;
   statistics_.packed_fragment_count += is_packed(fragment);
   if (slice <= last_encoded_slice_) ++statistics_.late_fragment_count;
 
-  const auto [entry, is_new_slice] = collections_.try_emplace(slice);
-  if (is_new_slice) context_.loop.spawn_task(store_collection(slice));
+  const auto [entry, is_new_slice] = collections_.try_emplace({slice, request.is_backlog()});
+  if (is_new_slice) context_.loop.spawn_task(store_collection(entry->first));
   Collection& collection = entry->second;
   const size_t size =
       (fragment.tracks.size() + fragment.payloads.size()) * (is_packed(fragment) ? kTypicalPackingRatio : 1);
@@ -90,7 +115,7 @@ SliceCollector::PendingFragment SliceCollector::add_fragment(int64_t slice, uint
     collection.groups.push_back({.result = PendingGroup(context_.loop)});
     collection.inputs.push_back({.placement_key = placement_key, .policy = policy});
   }
-  if (is_packed(fragment) || has_rtp_track(fragment)) {
+  if (!request.is_backlog() && (is_packed(fragment) || has_rtp_track(fragment))) {
     // A late fragment counts too, so that the next slice waits for its sender.
     auto& counts =
         slice == last_encoded_slice_ ? previous_media_fragment_counts_ : collection.media_fragment_counts;
@@ -100,6 +125,7 @@ SliceCollector::PendingFragment SliceCollector::add_fragment(int64_t slice, uint
   std::vector<ReceivedFragment>& inputs = collection.inputs[group_index->second].fragments;
   inputs.push_back(std::move(received));
   group.size += size;
+  group.deadline = std::max(group.deadline, deadline);
   fragments_added_.notify_all();
   return {group.result, inputs.size() - 1};
 }
@@ -112,14 +138,17 @@ bool SliceCollector::is_missing_fragments(const Collection& collection) const {
   });
 }
 
-Task<> SliceCollector::store_collection(int64_t slice) {
+Task<> SliceCollector::store_collection(CollectionKey key) {
+  const auto [slice, is_backlog] = key;
   const Duration delay = get_slice_start(slice + 1) + kSliceEncodeDelay - context_.clock.get_time();
   co_await sleep_for(context_.loop, std::clamp(delay, kMinCollectionDuration, kSliceEncodeDelay));
   co_await fragments_added_.wait_until(
-      [&] { return !is_missing_fragments(collections_.at(slice)); },
+      [&] { return !is_missing_fragments(collections_.at(key)); },
       kMaxSliceEncodeDelay - kSliceEncodeDelay + std::min<Duration>(delay, 0));
-  Collection collection = std::move(collections_.extract(slice).mapped());
-  if (slice > last_encoded_slice_) {
+  Collection collection = std::move(collections_.extract(key).mapped());
+  BlockWriteOptions options{.is_backlog = is_backlog};
+  if (!is_backlog && slice > last_encoded_slice_) {
+    options.measured_slice = slice;
     last_encoded_slice_ = slice;
     previous_media_fragment_counts_ = std::move(collection.media_fragment_counts);
   }
@@ -134,10 +163,13 @@ Task<> SliceCollector::store_collection(int64_t slice) {
   const std::vector<size_t> requested_counts = co_await wait_for_all(context_.loop, std::move(jobs));
   for (const size_t count : requested_counts) statistics_.requested_fragment_count += count;
   std::vector<SegmentWriter::PendingLocation> locations;
-  for (FragmentGroup& input : collection.inputs) {
+  for (size_t index = 0; index < groups.size(); ++index) {
+    FragmentGroup& input = collection.inputs[index];
+    // A stripe that starts later might end after the senders have given up.
+    options.deadline = groups[index].deadline - kMaxStripeDuration;
     ++statistics_.block_count;
     for (const TierBlock& block : input.blocks) statistics_.encoded_size += block.bytes.size();
-    locations.push_back(writer_.add_blocks(std::move(input.blocks)));
+    locations.push_back(writer_.add_blocks(std::move(input.blocks), options));
   }
   for (size_t index = 0; index < groups.size(); ++index) {
     co_await locations[index].wait_until_ready();

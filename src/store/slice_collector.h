@@ -28,7 +28,8 @@ class SliceCollector {
   SliceCollector(NodeContext& context, TierWriter& writer)
       : context_(context), writer_(writer), fragments_added_(context.loop) {}
 
-  // Returns once all fragments are durable, or ResourceExhausted at once if too many bytes are buffered.
+  // Returns once all fragments are durable or the request's timeout has elapsed, or ResourceExhausted at once
+  // if too many bytes are buffered.
   Task<StatusOr<pb::WriteFragmentsResponse>> write_fragments(
       WithAttachments<pb::WriteFragmentsRequest> request);
 
@@ -50,7 +51,10 @@ class SliceCollector {
   struct Group {
     size_t size = 0;  // With the omitted payloads.
     PendingGroup result;
+    Timestamp deadline = 0;  // Monotonic. The latest of its requests.
   };
+  // The slice, and whether the fragments are backlog.
+  using CollectionKey = std::pair<int64_t, bool>;
   struct Collection {
     std::vector<Group> groups;
     std::vector<FragmentGroup> inputs;  // One per group.
@@ -59,14 +63,17 @@ class SliceCollector {
     absl::flat_hash_map<uint64_t, size_t> media_fragment_counts;
   };
 
-  PendingFragment add_fragment(int64_t slice, uint64_t placement_key, const StoragePolicy& policy,
-                               ReceivedFragment received);
+  PendingFragment add_fragment(const pb::WriteFragmentsRequest& request, ReceivedFragment received,
+                               Timestamp deadline);
+  Task<Status> wait_for_locations(std::span<const PendingFragment> fragments, Timestamp deadline,
+                                  pb::WriteFragmentsResponse& response);
   bool is_missing_fragments(const Collection& collection) const;
-  Task<> store_collection(int64_t slice);
+  Task<> store_collection(CollectionKey key);
 
   NodeContext& context_;
   TierWriter& writer_;
-  std::map<int64_t, Collection> collections_;
+  std::map<CollectionKey, Collection> collections_;
+  std::map<std::string, size_t> backlog_request_counts_;  // By sender. None is 0.
   Condition fragments_added_;
   int64_t last_encoded_slice_ = -1;
   absl::flat_hash_map<uint64_t, size_t> previous_media_fragment_counts_;  // Of `last_encoded_slice_`.

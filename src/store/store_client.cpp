@@ -16,7 +16,15 @@ class ClusterStoreClient final : public StoreClient {
   Task<StatusOr<pb::BlockLocation>> write_fragment(uint64_t placement_key, int64_t slice,
                                                    SerializedFragment fragment,
                                                    FragmentOrigin origin) override {
-    return sender_.write_fragment(placement_key, slice, std::move(fragment), std::move(origin));
+    return sender_.write_fragment(placement_key, slice, std::move(fragment), std::move(origin),
+                                  /*is_replayed=*/false);
+  }
+
+  Task<StatusOr<pb::BlockLocation>> write_replayed_fragment(uint64_t placement_key, int64_t slice,
+                                                            SerializedFragment fragment,
+                                                            FragmentOrigin origin) override {
+    return sender_.write_fragment(placement_key, slice, std::move(fragment), std::move(origin),
+                                  /*is_replayed=*/true);
   }
 
   Task<StatusOr<SharedBytes>> read_block(pb::BlockLocation location) override {
@@ -50,6 +58,7 @@ class ClusterStoreClient final : public StoreClient {
   }
 
   bool is_storage_full() const override { return space_.is_full(); }
+  StoreLoad get_store_load() const override { return sender_.get_store_load(); }
 
  private:
   Task<StatusOr<pb::BlockLocation>> write_copy(pb::BlockLocation original, SharedBytes block,

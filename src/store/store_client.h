@@ -8,6 +8,12 @@
 
 namespace callcap {
 
+struct StoreLoad {
+  // The share of the time that a node's encoders need for live fragments. Above 1, they fall behind.
+  double utilization = 0;
+  int64_t slice = 0;  // The one whose traffic that describes.
+};
+
 // Writes fragments to the store nodes and reads blocks back. Used on the event loop only.
 class StoreClient {
  public:
@@ -15,10 +21,16 @@ class StoreClient {
 
   // Returns once the fragment is in a durable, redundant and catalogued segment. Chooses the same store node
   // as the other senders of `placement_key`, batches, paces and fails over. Returns an error only when no
-  // store node accepts it.
+  // store node accepts it in time.
   virtual Task<StatusOr<pb::BlockLocation>> write_fragment(uint64_t placement_key, int64_t slice,
                                                            SerializedFragment fragment,
                                                            FragmentOrigin origin) = 0;
+  // The same for the output of a replay, which waits for all other fragments.
+  virtual Task<StatusOr<pb::BlockLocation>> write_replayed_fragment(uint64_t placement_key, int64_t slice,
+                                                                    SerializedFragment fragment,
+                                                                    FragmentOrigin origin) {
+    return write_fragment(placement_key, slice, std::move(fragment), std::move(origin));
+  }
 
   // Returns the verified input of decode_block. Reconstructs it if a holder is slow, down or corrupt.
   virtual Task<StatusOr<SharedBytes>> read_block(pb::BlockLocation location) = 0;
@@ -40,6 +52,7 @@ class StoreClient {
 
   // True if the store nodes have space only for the calls in progress, so that new calls must be shed.
   virtual bool is_storage_full() const = 0;
+  virtual StoreLoad get_store_load() const { return {}; }
 };
 
 std::unique_ptr<StoreClient> make_store_client(NodeContext& context, Catalog& catalog);

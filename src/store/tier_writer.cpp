@@ -25,14 +25,15 @@ Task<StatusOr<pb::BlockLocation>> link_locations(std::vector<PendingTier> tiers)
 
 }  // namespace
 
-SegmentWriter::PendingLocation TierWriter::add_blocks(std::vector<TierBlock> blocks) {
+SegmentWriter::PendingLocation TierWriter::add_blocks(std::vector<TierBlock> blocks,
+                                                      const BlockWriteOptions& options) {
   const auto add_block = [&](TierBlock& block) {
     const Duration limit = block.tier.retention_limit;
     if (!writers_.contains(limit)) {
       writers_.try_emplace(limit, context_, catalog_, SegmentWriter::Lifetime::kRetentionPeriod,
                            context_.membership.get_view()->get_site(context_.name), limit);
     }
-    return writers_.at(limit).add_block(std::move(block.bytes));
+    return writers_.at(limit).add_block(std::move(block.bytes), options);
   };
   if (blocks.size() == 1 && blocks[0].tier.content == pb::BlockLocation::COMPLETE)
     return add_block(blocks[0]);
@@ -53,6 +54,19 @@ uint64_t TierWriter::get_retry_count() const {
   uint64_t count = 0;
   for (const auto& [limit, writer] : writers_) count += writer.get_retry_count();
   return count;
+}
+
+size_t TierWriter::get_backlog_stripe_size() const {
+  size_t size = AdaptiveSizeLimit::kMinSize;
+  for (const auto& [limit, writer] : writers_) size = std::max(size, writer.get_backlog_stripe_size());
+  return size;
+}
+
+// The tiers are written concurrently.
+double TierWriter::get_utilization() const {
+  double utilization = 0;
+  for (const auto& [limit, writer] : writers_) utilization = std::max(utilization, writer.get_utilization());
+  return utilization;
 }
 
 }  // namespace callcap

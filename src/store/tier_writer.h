@@ -14,11 +14,13 @@ class TierWriter {
 
   // Takes a result of TierEncoder::encode_blocks. The location is that of the first block, with the others as
   // its successors, and is ready once all are durable.
-  SegmentWriter::PendingLocation add_blocks(std::vector<TierBlock> blocks);
+  SegmentWriter::PendingLocation add_blocks(std::vector<TierBlock> blocks, const BlockWriteOptions& options);
 
   // As in SegmentWriter, over all tiers.
   Status get_recent_error() const;
   uint64_t get_retry_count() const;
+  size_t get_backlog_stripe_size() const;
+  double get_utilization() const;
 
  private:
   NodeContext& context_;

@@ -36,6 +36,7 @@ class SimulatedDisk::SimulatedFile : public File {
     if (file_size > content.size() && disk_.get_used_size() + file_size - content.size() > disk_.capacity_) {
       return absl::ResourceExhaustedError("No space left on device");
     }
+    if (disk_.device_) disk_.device_delay_ = disk_.device_->queue_transfer(size);
     inode_->unsynced_writes.push_back({offset, size, copy_range(offset, size)});
     content.resize(file_size);
     auto output = content.begin() + offset;

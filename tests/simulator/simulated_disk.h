@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "runtime/disk.h"
+#include "simulator/simulated_device.h"
 
 namespace callcap {
 
@@ -44,11 +45,13 @@ class SimulatedDisk : public Disk {
   Timestamp get_latency_end() const { return latency_end_; }
   // Makes jobs also wait for each other, as on a hard disk.
   void serialize_jobs(std::function<Timestamp()> get_time) { get_time_ = std::move(get_time); }
+  // Writes then also wait for `device`, which several disks may share.
+  void set_device(std::shared_ptr<SimulatedDevice> device) { device_ = std::move(device); }
   // Reads, writes and syncs fail with `error` unless it is OK.
   void set_error(Status error) { error_ = std::move(error); }
   // Returns the latency accumulated since the previous call.
   Duration take_elapsed_time() {
-    const Duration duration = std::exchange(elapsed_time_, 0);
+    const Duration duration = std::exchange(elapsed_time_, 0) + std::exchange(device_delay_, 0);
     if (!get_time_ || duration == 0) return duration;
     busy_until_ = std::max(busy_until_, get_time_()) + duration;
     return busy_until_ - get_time_();
@@ -67,6 +70,8 @@ class SimulatedDisk : public Disk {
   Duration elapsed_time_ = 0;
   std::function<Timestamp()> get_time_;
   Timestamp busy_until_ = 0;
+  std::shared_ptr<SimulatedDevice> device_;
+  Duration device_delay_ = 0;  // Of the latest write since take_elapsed_time.
   Status error_;
 };
 

@@ -24,6 +24,12 @@ Task<StatusOr<Message>> SimulatedNetwork::send_request(Endpoint destination, std
 
   const size_t size = request.body.size();
   links_.byte_counts[method] += size;
+  Duration uplink_delay = 0;
+  if (const auto uplink = links_.uplinks.find(address_);
+      uplink != links_.uplinks.end() && destination.address != address_) {
+    for (const SharedBytes& attachment : request.attachments)
+      uplink_delay = uplink->second.queue_transfer(attachment.size());
+  }
   auto deliver_request = [&links = links_, client = address_, server = destination.address, request_id,
                           method = std::move(method), request = std::move(request)]() mutable {
     if (links.blocked_links.contains({client, server})) return;
@@ -37,7 +43,8 @@ Task<StatusOr<Message>> SimulatedNetwork::send_request(Endpoint destination, std
     network.unanswered_requests_[request_id] = client;
     network.loop_.spawn_task(network.serve_request(request_id, std::move(method), std::move(request)));
   };
-  scheduler_.schedule_event(get_delivery_delay(destination.address, size), std::move(deliver_request));
+  scheduler_.schedule_event(uplink_delay + get_delivery_delay(destination.address, size),
+                            std::move(deliver_request));
 
   co_await response.wait_until_ready(timeout);
   pending_responses_.erase(request_id);

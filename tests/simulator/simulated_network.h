@@ -4,7 +4,7 @@
 
 #include "runtime/network.h"
 #include "runtime/synchronization.h"
-#include "simulator/scheduler.h"
+#include "simulator/simulated_device.h"
 
 namespace callcap {
 
@@ -28,6 +28,8 @@ struct SimulatedLinks {
   // Of the message bodies from one machine to one in another site. 0 means no limit.
   int64_t bytes_per_second_between_sites = 0;
   std::map<IpAddress, std::string> sites;
+  // The attachments of a machine's requests wait for its entry, if it has one. Other messages pass those.
+  std::map<IpAddress, SimulatedDevice> uplinks;
   std::map<std::string, uint64_t> request_counts;  // By method.
   std::map<std::string, uint64_t> byte_counts;     // By method, of the bodies of requests and responses.
   uint64_t next_request_id = 0;

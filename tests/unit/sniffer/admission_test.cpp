@@ -38,6 +38,7 @@ class LoadModel {
 
   Duration ringing_time = 0;
   int observations_per_step = 20;
+  double store_capacity = 1e9;  // In calls.
   LoadSample sample;
   Admission admission;
   size_t max_call_count = 0;
@@ -56,6 +57,10 @@ class LoadModel {
     sample.process_cpu_time = sample.observation_count * cpu_ns_ / 1000;
     sample.capture_busy_time = sample.process_cpu_time / 3;
     sample.engine_memory_size = sample.active_call_count * 160'000;
+    // The stores report the load of 15 s ago.
+    const size_t store_delay = std::min<size_t>(15 * kSecond / kStep, call_counts_.size() - 1);
+    sample.store_load = {call_counts_.rbegin()[store_delay] / store_capacity,
+                         get_slice(sample.time - 15 * kSecond)};
     admission = controller_.update_admission(sample);
   }
 
@@ -178,6 +183,34 @@ TEST(AdmissionTest, CheckpointsCountTowardTheCaptureThread) {
   model.sample.checkpoint_share = 0.4;
   EXPECT_GT(model.offer_calls(8000, kMinute), 0.1);
   EXPECT_EQ(model.admission.reason, "capture_thread");
+}
+
+TEST(AdmissionTest, CallsSettleBelowTheCapacityOfTheStores) {
+  for (const double offered_calls : {1500, 2000, 10000}) {
+    SCOPED_TRACE(offered_calls);
+    LoadModel model({}, 100);
+    model.store_capacity = 1000;
+    EXPECT_EQ(model.offer_calls(600, 5 * kMinute), 0);
+    model.offer_calls(offered_calls, 3 * kMinute);
+    model.max_call_count = 0;
+    EXPECT_LT(model.offer_calls(offered_calls, 5 * kMinute), 1 - 700 / offered_calls);
+    EXPECT_LT(model.max_call_count, 900U);
+    EXPECT_EQ(model.admission.reason, "store_load");
+    model.store_capacity = 2 * offered_calls;
+    model.offer_calls(offered_calls, 30 * kSecond);
+    EXPECT_EQ(model.offer_calls(offered_calls / 2, 2 * kMinute), 0);
+  }
+}
+
+TEST(AdmissionTest, PublishLagShedsOnlyAfterAnOverloadOfTheStores) {
+  LoadModel model({}, 100);
+  model.store_capacity = 1000;
+  model.sample.publish_lag = kMinute;
+  EXPECT_EQ(model.offer_calls(600, 5 * kMinute), 0);
+  model.offer_calls(2000, kMinute);
+  EXPECT_EQ(model.offer_calls(600, 5 * kMinute), 1);
+  model.sample.publish_lag = 0;
+  EXPECT_EQ(model.offer_calls(600, 5 * kMinute), 0);
 }
 
 TEST(AdmissionTest, SustainedBacklogsShedEveryNewCall) {

@@ -26,7 +26,7 @@ class CheckpointOverlapTest : public SnifferClusterTest {
       if (cluster.get_time() < snapshot_end_) return 5 * kMillisecond;
       snapshot_end_ = kMaxTimestamp;
       ++checkpoint_count;
-      return kEncodingTime;
+      return encoding_time;
     });
   }
 
@@ -37,6 +37,7 @@ class CheckpointOverlapTest : public SnifferClusterTest {
                                     : kEncodingTime + (GetParam() - 5) * 20 * kMillisecond);
   }
 
+  Duration encoding_time = kEncodingTime;
   int checkpoint_count = 0;
 
  private:
@@ -70,6 +71,27 @@ TEST_P(CheckpointOverlapTest, DestructionHasABoundedLoss) {
   const CaptureAudit audit = audit_capture("relay");
   EXPECT_GE(audit.uncovered_times.at(0), failure_time - kMaxLossWindow);
   EXPECT_THAT(audit.missing_times, ::testing::IsSubsetOf(audit.uncovered_times));
+}
+
+// The checkpoint and the repeated batches take about a second on this link.
+TEST_P(CheckpointOverlapTest, DestructionDuringTheTransferOfACheckpointHasABoundedLoss) {
+  cluster.get_links().uplinks.try_emplace(get_relay().get_address(), cluster, 700'000);
+  encoding_time = 10 * kSecond;
+  schedule_call(100, cluster.get_time() + kSecond, 65 * kSecond);
+  ASSERT_TRUE(cluster.run_until([&] { return checkpoint_count > 0; }, kMinute));
+  cluster.run_for(encoding_time + GetParam() * 150 * kMillisecond);
+  const Duration failure_time = get_elapsed_time();
+  get_relay().lose_power();
+  cluster.run_for(15 * kSecond);
+  EXPECT_GE(audit_capture("relay").uncovered_times.at(0), failure_time - kMaxLossWindow);
+
+  // The replacement continues the calls in progress from the mirror's readable file.
+  get_relay().get_disk().restore_snapshot({});
+  reset_rings("relay");
+  const Duration restart_time = get_elapsed_time();
+  get_relay().start_process();
+  finish_traffic();
+  EXPECT_LT(audit_capture("relay").missing_times.back(), restart_time + kSecond);
 }
 
 TEST_P(CheckpointOverlapTest, ReplayAfterAStoreOutageReadsTheOverlapOnce) {

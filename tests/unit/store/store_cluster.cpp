@@ -41,10 +41,12 @@ Bytes concatenate_frames(const Fragment& fragment) {
 }
 
 Task<> record_write(const Scheduler& scheduler, StoreClient& client, StoreCluster::Write& write,
-                    FragmentOrigin origin) {
+                    FragmentOrigin origin, bool is_replayed) {
   const Fragment& fragment = write.fragment;
-  write.location = co_await client.write_fragment(fragment.leg.call_id_hash, fragment.slice,
-                                                  serialize_fragment(fragment), origin);
+  const auto write_fragment =
+      is_replayed ? &StoreClient::write_replayed_fragment : &StoreClient::write_fragment;
+  write.location = co_await (client.*write_fragment)(fragment.leg.call_id_hash, fragment.slice,
+                                                     serialize_fragment(fragment), origin);
   write.acknowledgement_delay = scheduler.get_time() - get_slice_start(fragment.slice + 1);
 }
 
@@ -165,15 +167,16 @@ int64_t StoreCluster::run_until_emission() {
 }
 
 StoreCluster::Write& StoreCluster::start_write(const std::string& client, uint64_t call, int64_t slice,
-                                               size_t packet_count) {
-  return start_write(make_fragment(client, call, slice, packet_count), {});
+                                               size_t packet_count, bool is_replayed) {
+  return start_write(make_fragment(client, call, slice, packet_count), {}, is_replayed);
 }
 
-StoreCluster::Write& StoreCluster::start_write(const Fragment& fragment, const FragmentOrigin& origin) {
+StoreCluster::Write& StoreCluster::start_write(const Fragment& fragment, const FragmentOrigin& origin,
+                                               bool is_replayed) {
   Write& write = writes_.emplace_back(Write{fragment});
   get_node(fragment.node)
       .get_context()
-      .loop.spawn_task(record_write(*this, get_client(fragment.node), write, origin));
+      .loop.spawn_task(record_write(*this, get_client(fragment.node), write, origin, is_replayed));
   return write;
 }
 

@@ -45,8 +45,9 @@ class StoreCluster : public SimulatedCluster {
 
   // Runs until sniffers would emit the next slice, and returns that slice.
   int64_t run_until_emission();
-  Write& start_write(const std::string& client, uint64_t call, int64_t slice, size_t packet_count = 20);
-  Write& start_write(const Fragment& fragment, const FragmentOrigin& origin);
+  Write& start_write(const std::string& client, uint64_t call, int64_t slice, size_t packet_count = 20,
+                     bool is_replayed = false);
+  Write& start_write(const Fragment& fragment, const FragmentOrigin& origin, bool is_replayed = false);
   void start_slice(size_t call_count, size_t packet_count = 20);
   // Expects every started write to succeed.
   void finish_writes();
