@@ -22,6 +22,8 @@ Duration get_rebuild_timeout(const pb::Segment& segment) {
 Task<> ChunkRebuilder::remove_temporary_file(ChunkDisk& disk) {
   const Status status = co_await disk.run_job([&] { return disk.get_files().remove_file(kTemporaryPath); });
   if (!status.ok()) spdlog::warn("cannot remove a partial chunk: {}", get_message(status));
+  // A power loss can undo the removal in ChunkDisk::probe_writes.
+  (co_await disk.run_job([&] { return disk.get_files().remove_file("cluster/disk-probe"); })).IgnoreError();
 }
 
 Task<Status> ChunkRebuilder::rebuild_chunk(pb::RebuildChunkRequest request) {
