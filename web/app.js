@@ -1,4 +1,4 @@
-import {ApiError, REFRESH_INTERVAL_MS, getCallPath} from './api.js';
+import {ApiError, REFRESH_INTERVAL_MS, getCallPath, requestResource} from './api.js';
 import {renderCallPage} from './call_page.js';
 import {cancelAllRequests, cancelPageRequests} from './cancellation.js';
 import {createErrorNotice, createHtml, updateNode} from './dom.js';
@@ -95,13 +95,26 @@ function navigateTo(hash) {
   showRoute();
 }
 
+/** The page forgets its token at once, also if the node cannot end the session. */
+async function signOut() {
+  const token = getToken();
+  removeToken();
+  try {
+    await requestResource('login/session', {method: 'DELETE', token, signal: new AbortController().signal});
+  } catch (error) {
+    if (error instanceof ApiError && error.status === 401) return;
+    signInErrors.push(new Error('The node did not confirm the sign-out. A single sign-on session may still be valid.'));
+    showRoute();
+  }
+}
+
 lookupForm.addEventListener('submit', (event) => {
   event.preventDefault();
   const identifier = String(new FormData(lookupForm).get('call_id')).trim();
   if (identifier) navigateTo(`#/${getCallPath(identifier)}`);
   lookupForm.reset();
 });
-document.getElementById('sign-out')?.addEventListener('click', removeToken);
+document.getElementById('sign-out')?.addEventListener('click', signOut);
 main.addEventListener('click', () => history.replaceState({...history.state, scrollY}, ''));
 addEventListener('hashchange', () => showRoute().then(() => scrollTo(0, history.state?.scrollY ?? 0)));
 // A page in the back-forward cache misses a sign-out and the revocation of its token.

@@ -173,6 +173,8 @@ ApiResult list_audit_entries(const ApiRequest& request) {
   ASSIGN_OR_RETURN(const AuditPage page, backend.run_on_loop([&] {
     return read_audit_page(backend.index, range, page_token, page_size);
   }));
+  // The entries have numbers. One for each page would extend the list that the client is reading.
+  if (page_token.empty()) RETURN_IF_ERROR(request.write_audit_entry("list_audit", ""));
   Json items = Json::array();
   for (const pb::AuditEntry& entry : page.entries) {
     items.push_back({{"time", format_time(entry.time())},

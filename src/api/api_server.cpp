@@ -53,6 +53,7 @@ constexpr Route kRoutes[] = {
     {"GET", "v1/status", pb::Token::SIGNALING, get_cluster_status, "brief"},
     {"GET", "metrics", pb::Token::SIGNALING, get_metrics},
     {"POST", "v1/login/commands/*", pb::Token::SIGNALING, approve_command_sign_in},
+    {"DELETE", "v1/login/session", pb::Token::SIGNALING, end_session},
     {"GET", "v1/identity", pb::Token::SIGNALING, get_identity},
     {"DELETE", "v1/calls/*/keep", pb::Token::ADMIN, handle_call<release_call>},
     {"GET", "v1/holds", pb::Token::ADMIN, list_holds_and_kept_calls, "page_token"},
@@ -134,7 +135,7 @@ StatusOr<pb::Token> authenticate_request(ApiBackend& backend, const HttpRequest&
   // Monitoring must keep working during an outage of the index.
   const bool is_scrape = request.path.size() == 1 && request.path[0] == "metrics";
   return backend.run_on_loop([&] {
-    return is_scrape ? backend.tokens.authenticate_scraper(secret)
+    return is_scrape ? backend.tokens.authenticate_scraper(secret, backend.node.clock.get_time())
                      : backend.tokens.authenticate_secret(secret);
   });
 }
@@ -163,7 +164,7 @@ ApiResult route_request(ApiBackend& backend, const HttpRequest& request, const p
                       get_scope_name(token.scope()), get_scope_name(route.scope)));
     }
     RETURN_IF_ERROR(check_parameter_names(route, request));
-    return route.handler({backend, request, token, *argument, start_time});
+    return route.handler({backend, request, token, *argument, start_time, *get_bearer_token(request)});
   }
   return absl::NotFoundError(
       fmt::format("the API has no {} /{}", request.method, fmt::join(request.path, "/")));
@@ -204,6 +205,15 @@ HttpResponse handle_request(ApiBackend& backend, const HttpRequest& request) {
   return response;
 }
 
+Task<> verify_scrapers_periodically(EventLoop& loop, std::weak_ptr<ApiBackend> weak_backend) {
+  constexpr Duration kInterval = 2 * kSecond;
+  while (!weak_backend.expired()) {
+    if (const std::shared_ptr<ApiBackend> backend = weak_backend.lock())
+      co_await backend->tokens.verify_scrapers();
+    co_await sleep_for(loop, kInterval);
+  }
+}
+
 }  // namespace
 
 StatusOr<std::unique_ptr<ApiServer>> start_api_server(ApiOptions options, NodeContext& context,
@@ -213,6 +223,9 @@ StatusOr<std::unique_ptr<ApiServer>> start_api_server(ApiOptions options, NodeCo
   const std::shared_ptr<ApiBackend> backend(
       new ApiBackend{context, index, store, TokenStore(index, options.admin_token_hash),
                      DownloadBudget(options), MaintenancePlanner(context, options.etcd_members), options});
+  context.loop.post_callback([&loop = context.loop, weak_backend = std::weak_ptr(backend)] {
+    loop.spawn_task(verify_scrapers_periodically(loop, weak_backend));
+  });
   return start_https_server(
       options, [backend](const HttpRequest& request) { return handle_request(*backend, request); });
 }

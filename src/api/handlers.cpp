@@ -12,6 +12,11 @@ Status ApiRequest::write_audit_entry(std::string_view action, std::string_view s
 }
 
 Task<Status> ApiRequest::append_audit_entry(std::string action, std::string subject, bool may_defer) const {
+  constexpr Duration kMaxAuthenticationAge = 200 * kMillisecond;
+  if (!secret.empty() && backend.node.loop.get_monotonic_time() > start_time + kMaxAuthenticationAge) {
+    const Status status = (co_await backend.tokens.authenticate_secret(secret)).status();
+    if (absl::IsUnauthenticated(status) || (!status.ok() && !may_defer)) co_return status;
+  }
   pb::AuditEntry entry;
   entry.set_time(backend.node.clock.get_time());
   entry.set_user(token.name());

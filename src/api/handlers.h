@@ -57,7 +57,9 @@ struct ApiRequest {
   pb::Token token;
   std::string argument;  // The variable path segment without surrounding whitespace, if the route has one.
   Timestamp start_time = 0;  // Monotonic.
+  std::string secret;        // Of `token`. Empty during a sign-in.
 
+  // It authenticates a request that has waited again.
   // The caller must not perform `action` if this fails. With `may_defer`, this node's disk suffices.
   Status write_audit_entry(std::string_view action, std::string_view subject, bool may_defer = false) const;
   // The same, on the event loop.
@@ -111,6 +113,7 @@ ApiResult get_sign_in_methods(const ApiRequest& request);
 ApiResult start_sign_in(const ApiRequest& request);
 ApiResult finish_sign_in(const ApiRequest& request);
 ApiResult approve_command_sign_in(const ApiRequest& request);
+ApiResult end_session(const ApiRequest& request);
 
 ApiResult get_identity(const ApiRequest& request);
 ApiResult list_tokens(const ApiRequest& request);

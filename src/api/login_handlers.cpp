@@ -33,8 +33,8 @@ SignIn parse_sign_in(const HttpRequest& http) {
 Status store_session(const ApiRequest& request, const char* action, const std::string& hash) {
   const pb::Token& token = request.token;
   RETURN_IF_ERROR(request.write_audit_entry(
-      action,
-      fmt::format("scope={} expires_at={}", get_scope_name(token.scope()), format_time(token.expires_at()))));
+      action, fmt::format("scope={} expires_at={} subject={}", get_scope_name(token.scope()),
+                          format_time(token.expires_at()), token.subject())));
   return request.backend.run_on_loop([&] { return request.backend.tokens.add_session(token, hash); });
 }
 
@@ -61,9 +61,13 @@ ApiResult finish_sign_in(const ApiRequest& request) {
     ApiRequest session = request;
     session.token.set_name(kSessionNamePrefix + user.name);
     if (!user.scope) {
-      RETURN_IF_ERROR(session.write_audit_entry("login_refused", ""));
+      RETURN_IF_ERROR(session.write_audit_entry("login_refused", "subject=" + user.subject));
       return absl::PermissionDeniedError(fmt::format("{} is in no group that --oidc-group names", user.name));
     }
+    ASSIGN_OR_RETURN(*session.token.mutable_name(), request.backend.run_on_loop([&] {
+      return request.backend.tokens.claim_session_name(session.token.name(), user.subject, now);
+    }));
+    session.token.set_subject(user.subject);
     session.token.set_scope(*user.scope);
     session.token.set_created_at(now);
     session.token.set_expires_at(now + options.session_duration);
@@ -80,8 +84,20 @@ ApiResult approve_command_sign_in(const ApiRequest& request) {
   const std::string hash = absl::AsciiStrToLower(request.argument);
   if (hash.size() != kHashSize || !std::ranges::all_of(hash, absl::ascii_isxdigit))
     return absl::InvalidArgumentError("the address is incomplete; copy it again from `callcap login`");
-  RETURN_IF_ERROR(store_session(request, "login_command", hash));
+  ApiRequest session = request;
+  if (session.token.parent_hash().empty()) session.token.set_parent_hash(hash_token(request.secret));
+  RETURN_IF_ERROR(store_session(session, "login_command", hash));
   return make_json_response({{"message", "The command line is signed in."}});
+}
+
+ApiResult end_session(const ApiRequest& request) {
+  if (!request.token.name().starts_with(kSessionNamePrefix))
+    return make_json_response({{"message", "The token is no session, and stays valid until it is revoked."}});
+  ApiBackend& backend = request.backend;
+  RETURN_IF_ERROR(request.write_audit_entry("logout", ""));
+  RETURN_IF_ERROR(backend.run_on_loop(
+      [&] { return backend.tokens.revoke_sessions(request.token, backend.node.clock.get_time()); }));
+  return make_json_response({{"message", "Your sessions have ended."}});
 }
 
 }  // namespace callcap

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "cluster/credentials.h"
 
@@ -12,6 +13,8 @@ namespace {
 
 constexpr size_t kMaxNameSize = 64;
 constexpr size_t kScanPageSize = 500;
+// The key continues with the hash of a session's name. The value is the subject that owns the name.
+constexpr char kSessionNameKeyPrefix[] = "session_name/";
 
 // A revocation outranks the creation whatever the clocks say.
 constexpr uint64_t kCreatedVersion = 1;
@@ -44,17 +47,11 @@ StatusOr<pb::Token::Scope> parse_scope(std::string_view name) {
   return absl::InvalidArgumentError(fmt::format("scope is \"{}\", expected signaling, media or admin", name));
 }
 
-Task<StatusOr<pb::Token>> TokenStore::authenticate_secret(std::string secret) {
-  const std::string hash = hash_token(secret);
-  pb::Token token;
-  if (hash == admin_token_hash_) {
-    token.set_name(kClusterAdminName);
-    token.set_scope(pb::Token::ADMIN);
-    co_return token;
-  }
+Task<StatusOr<pb::Token>> TokenStore::read_valid_token(std::string hash) {
   const StatusOr<CatalogEntry> entry = co_await catalog_.get_entry(kTokenKeyPrefix + hash);
   if (!entry.ok() && !absl::IsNotFound(entry.status()))
     co_return add_context(entry.status(), "cannot verify the token");
+  pb::Token token;
   if (!entry.ok() || !token.ParseFromString(entry->value) || token.revoked_at() != 0 ||
       token.name() == kClusterAdminName) {
     co_return absl::UnauthenticatedError("the token is unknown or revoked, or has expired");
@@ -62,14 +59,40 @@ Task<StatusOr<pb::Token>> TokenStore::authenticate_secret(std::string secret) {
   co_return token;
 }
 
-Task<StatusOr<pb::Token>> TokenStore::authenticate_scraper(std::string secret) {
-  const std::string hash = hash_token(secret);
-  const StatusOr<pb::Token> token = co_await authenticate_secret(std::move(secret));
-  if (token.ok()) scraper_tokens_[hash] = *token;
+Task<StatusOr<pb::Token>> TokenStore::authenticate_hash(std::string hash) {
+  if (hash == admin_token_hash_) {
+    pb::Token token;
+    token.set_name(kClusterAdminName);
+    token.set_scope(pb::Token::ADMIN);
+    co_return token;
+  }
+  StatusOr<pb::Token> token = co_await read_valid_token(hash);
+  if (token.ok() && !token->parent_hash().empty()) {
+    if (const auto parent = co_await read_valid_token(token->parent_hash()); !parent.ok()) token = parent;
+  }
   if (absl::IsUnauthenticated(token.status())) scraper_tokens_.erase(hash);
+  co_return token;
+}
+
+Task<StatusOr<pb::Token>> TokenStore::authenticate_secret(std::string secret) {
+  return authenticate_hash(hash_token(secret));
+}
+
+Task<StatusOr<pb::Token>> TokenStore::authenticate_scraper(std::string secret, Timestamp now) {
+  const std::string hash = hash_token(secret);
+  const StatusOr<pb::Token> token = co_await authenticate_hash(hash);
+  if (token.ok()) scraper_tokens_[hash] = *token;
+  std::erase_if(scraper_tokens_, [&](const auto& entry) {
+    return entry.second.expires_at() != 0 && entry.second.expires_at() <= now;
+  });
   const auto accepted = scraper_tokens_.find(hash);
-  if (accepted == scraper_tokens_.end()) co_return token.status();
+  if (accepted == scraper_tokens_.end()) co_return token;
   co_return accepted->second;
+}
+
+Task<> TokenStore::verify_scrapers() {
+  const std::map<std::string, pb::Token> tokens = scraper_tokens_;
+  for (const auto& [hash, token] : tokens) (co_await authenticate_hash(hash)).IgnoreError();
 }
 
 Task<StatusOr<std::string>> TokenStore::create_token(pb::Token token) {
@@ -102,6 +125,20 @@ Task<Status> TokenStore::add_session(pb::Token token, std::string hash) {
   co_return co_await catalog_.put_entry(make_token_entry(key, token));
 }
 
+Task<StatusOr<std::string>> TokenStore::claim_session_name(std::string name, std::string subject,
+                                                           Timestamp now) {
+  const std::string key = kSessionNameKeyPrefix + hash_token(name);
+  StatusOr<CatalogEntry> owner = co_await catalog_.get_entry(key);
+  if (absl::IsNotFound(owner.status())) {
+    // The earliest claim has the greatest version.
+    CO_RETURN_IF_ERROR(
+        co_await catalog_.put_entry({key, static_cast<uint64_t>(kMaxTimestamp - now), subject}));
+    owner = co_await catalog_.get_entry(key);
+  }
+  CO_RETURN_IF_ERROR(owner.status());
+  co_return owner->value == subject&& name.find('#') == std::string::npos ? name : name + '#' + subject;
+}
+
 Task<StatusOr<std::vector<pb::Token>>> TokenStore::list_tokens() {
   CO_ASSIGN_OR_RETURN(const std::vector<StoredToken> existing, co_await load_tokens());
   std::vector<pb::Token> tokens;
@@ -117,9 +154,34 @@ Task<Status> TokenStore::revoke_token(std::string name, Timestamp now) {
         "the token \"admin\" cannot be revoked: replace admin.token and issue the node certificates again");
   }
   CO_ASSIGN_OR_RETURN(std::vector<StoredToken> existing, co_await load_tokens());
-  std::erase_if(existing, [&](const StoredToken& stored) { return stored.token.name() != name; });
+  const auto has_name = [&](const pb::Token& token) {
+    return token.name() == name || token.name() == name + '#' + token.subject();
+  };
+  std::set<std::string> subjects;
+  const StatusOr<CatalogEntry> owner = co_await catalog_.get_entry(kSessionNameKeyPrefix + hash_token(name));
+  if (!owner.ok() && !absl::IsNotFound(owner.status())) co_return owner.status();
+  if (owner.ok()) subjects.insert(owner->value);
+  for (const auto& [key, token] : existing) {
+    if (has_name(token) && !token.subject().empty()) subjects.insert(token.subject());
+  }
+  std::erase_if(existing, [&](const StoredToken& stored) {
+    return !has_name(stored.token) && !subjects.contains(stored.token.subject());
+  });
   if (existing.empty()) co_return absl::NotFoundError(fmt::format("no token is named \"{}\"", name));
-  for (auto& [key, token] : existing) {
+  co_return co_await write_revocations(std::move(existing), now);
+}
+
+Task<Status> TokenStore::revoke_sessions(pb::Token session, Timestamp now) {
+  CO_ASSIGN_OR_RETURN(std::vector<StoredToken> existing, co_await load_tokens());
+  std::erase_if(existing, [&](const StoredToken& stored) {
+    return stored.token.name() != session.name() &&
+           (session.subject().empty() || stored.token.subject() != session.subject());
+  });
+  co_return co_await write_revocations(std::move(existing), now);
+}
+
+Task<Status> TokenStore::write_revocations(std::vector<StoredToken> tokens, Timestamp now) {
+  for (auto& [key, token] : tokens) {
     // A revoked token is written again, in case an earlier attempt did not reach a quorum.
     if (token.revoked_at() == 0) token.set_revoked_at(now);
     CO_RETURN_IF_ERROR(co_await catalog_.put_entry(make_token_entry(key, token)));

@@ -82,8 +82,12 @@ StatusOr<toml::table> prepare_config(const JoinOptions& options, const pb::JoinG
 }
 
 Status write_config(const Path& path, const toml::table& config) {
-  if (const StatusOr<std::string> previous = read_text_file(path); previous.ok())
-    RETURN_IF_ERROR(write_text_file(path.string() + ".old", *previous, 0644));
+  if (const StatusOr<std::string> previous = read_text_file(path); previous.ok()) {
+    // It can have secrets, and an existing file would keep its mode.
+    const std::string backup_path = path.string() + ".old";
+    unlink(backup_path.c_str());
+    RETURN_IF_ERROR(write_text_file(backup_path, *previous));
+  }
   std::ostringstream text;
   text << config << '\n';
   return write_text_file(path, text.str(), 0644);

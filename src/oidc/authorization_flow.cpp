@@ -41,10 +41,11 @@ StatusOr<Json> redeem_code(const OidcOptions& options, const Json& provider, con
                           encode_query({{"grant_type", "authorization_code"},
                                         {"code", sign_in.code},
                                         {"code_verifier", sign_in.verifier},
-                                        {"redirect_uri", sign_in.redirect_uri},
-                                        {"client_id", options.client_id}})};
-  // RFC 6749, section 2.3.1.
-  if (!options.client_secret.empty()) {
+                                        {"redirect_uri", sign_in.redirect_uri}})};
+  // RFC 6749, sections 2.3.1 and 4.1.3.
+  if (options.client_secret.empty()) {
+    request.form += '&' + encode_query({{"client_id", options.client_id}});
+  } else {
     request.authorization = "Basic " + absl::Base64Escape(encode_percent(options.client_id) + ":" +
                                                           encode_percent(options.client_secret));
   }
@@ -104,7 +105,7 @@ StatusOr<SignedInUser> identify_user(const OidcOptions& options, const SignIn& s
       return absl::UnauthenticatedError("the user information has another subject than the ID token");
     claims.update(user_info);
   }
-  SignedInUser user{choose_name(claims)};
+  SignedInUser user{get_string_member(claims, "sub"), choose_name(claims)};
   for (const auto& [group, scope] : options.scopes_by_group) {
     if (has_member_value(claims, options.groups_claim, group))
       user.scope = std::max(user.scope, std::optional(scope));

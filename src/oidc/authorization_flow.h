@@ -18,6 +18,7 @@ struct SignIn {
 };
 
 struct SignedInUser {
+  std::string subject;  // The only claim that is unique and stable (OpenID Connect Core, section 5.7).
   std::string name;
   std::optional<pb::Token::Scope> scope;  // The highest of the user's groups.
 };

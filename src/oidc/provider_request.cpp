@@ -35,7 +35,10 @@ StatusOr<nlohmann::json> send_provider_request(const OidcOptions& options, const
   set_option(CURLOPT_URL, request.url.c_str());
   set_option(CURLOPT_PROTOCOLS_STR, options.issuer.starts_with("https:") ? "https" : "http,https");
   if (!request.form.empty()) set_option(CURLOPT_POSTFIELDS, request.form.c_str());
-  if (!options.ca_file.empty()) set_option(CURLOPT_CAINFO, options.ca_file.c_str());
+  if (!options.ca_file.empty()) {
+    set_option(CURLOPT_CAINFO, options.ca_file.c_str());
+    set_option(CURLOPT_CAPATH, static_cast<const char*>(nullptr));
+  }
   set_option(CURLOPT_HTTPHEADER, headers.get());
   set_option(CURLOPT_NOSIGNAL, 1L);
   set_option(CURLOPT_TIMEOUT_MS, kTimeoutMilliseconds);
@@ -50,8 +53,11 @@ StatusOr<nlohmann::json> send_provider_request(const OidcOptions& options, const
   curl->easy_getinfo(handle.get(), CURLINFO_RESPONSE_CODE, &status);
   nlohmann::json json = nlohmann::json::parse(body, nullptr, /*allow_exceptions=*/false);
   if (status == 200 && json.is_object()) return json;
-  if (const std::string error = get_string_member(json, "error"); status / 100 == 4 && !error.empty())
-    return absl::UnauthenticatedError(fmt::format("the identity provider refused the sign-in: {:?}", error));
+  if (const std::string error = get_string_member(json, "error"); status / 100 == 4 && !error.empty()) {
+    const std::string description = get_string_member(json, "error_description");
+    return absl::UnauthenticatedError(fmt::format("the identity provider refused the sign-in: {:?}",
+                                                  description.empty() ? error : error + ": " + description));
+  }
   return make_failure(fmt::format("HTTP status {} without the expected JSON", status));
 }
 

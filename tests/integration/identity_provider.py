@@ -144,13 +144,13 @@ class IdentityProvider:
             },
         )
 
-    def add_user(self, name, groups):
+    def add_user(self, name, groups, email=None):
         self.post_json(
             "user/",
             {
                 "username": name,
                 "name": name,
-                "email": f"{name}@example.com",
+                "email": email or f"{name}@example.com",
                 "enabled": True,
                 "password": PASSWORD,
                 "scope": ["openid", "g_profile"],

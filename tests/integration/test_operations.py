@@ -186,6 +186,7 @@ def test_machine_joins_with_a_token_and_renews_its_certificate(deployment, tmp_p
     (tmp_path / "callcap.toml").write_text((REPOSITORY_ROOT / "packaging/callcap.toml").read_text())
     host.run_command(CALLCAP, "join", url, "--token", token, "--output-directory", tmp_path,
                      "--failure-domain", "joined")
+    assert (tmp_path / "callcap.toml.old").stat().st_mode & 0o077 == 0
     refusal = host.run_command(CALLCAP, "join", url, "--token", token, "--output-directory",
                                tmp_path / "second", exit_codes=(1,))
     assert "already been used" in refusal.stderr

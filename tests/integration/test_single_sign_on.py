@@ -1,6 +1,7 @@
 """Single sign-on against Glewlwyd, in a browser and through `callcap login`."""
 
 import contextlib
+import hashlib
 import json
 import os
 import re
@@ -13,7 +14,7 @@ import pytest
 from identity_provider import CLIENT_ID, CLIENT_SECRET, PASSWORD, IdentityProvider
 
 from tools.harness.cluster import add_service_nodes, start_cluster
-from tools.harness.processes import CALLCAP, run_command
+from tools.harness.processes import CALLCAP, run_command, wait_until
 
 pytestmark = pytest.mark.live
 USERS = {
@@ -21,6 +22,7 @@ USERS = {
     "bob": ["staff", "voice"],
     "carol": ["staff"],
     "dave": ["voice"],
+    "frank": ["voice"],
 }
 SHORT_SESSION_SECONDS = 5
 
@@ -89,6 +91,41 @@ def test_highest_group_gives_the_scope_and_the_audit_log_names_the_person(cluste
     )
     cluster.run_client("token", "revoke", "oidc:alice@example.com")
     assert cluster.get_resource("index3", "/v1/identity", get_page_token(browser)).status == 401
+
+
+def approve_login(cluster, token):
+    secret = os.urandom(16).hex()
+    path = "/v1/login/commands/" + hashlib.sha256(secret.encode()).hexdigest()
+    run_command("curl", "--fail", "--noproxy", "*", "--cacert", cluster.description["ca_file"], "-X", "POST",
+                "-H", f"Authorization: Bearer {token}", cluster.nodes["index1"].url + path)
+    return secret
+
+
+def test_sign_out_ends_all_sessions_of_the_person(cluster, browser):
+    sign_in(browser, cluster.nodes["index1"].url, "frank")
+    browser.wait_for_element("h1", "Search calls")
+    tokens = [get_page_token(browser), approve_login(cluster, get_page_token(browser))]
+
+    def list_statuses():
+        return [cluster.get_resource("index3", "/v1/identity", token).status for token in tokens]
+
+    assert list_statuses() == [200, 200]
+    browser.wait_for_element("#sign-out").click()
+    wait_until(lambda: list_statuses() == [401, 401], "both sessions have ended", 10)
+    assert ("oidc:frank@example.com", "logout") in list_audit_entries(cluster)
+
+
+def test_person_with_the_address_of_another_has_a_name_of_their_own(cluster, browser):
+    names = []
+    for user in "grace", "heidi":
+        cluster.provider.add_user(user, ["voice"], email="shared@example.com")
+        sign_in(browser, cluster.nodes["index1"].url, user)
+        browser.wait_for_element("h1", "Search calls")
+        identity = cluster.get_resource("index1", "/v1/identity", get_page_token(browser))
+        names.append(json.loads(identity.body)["name"])
+        browser.wait_for_element("#sign-out").click()
+        browser.execute_cdp_cmd("Network.clearBrowserCookies", {})
+    assert names[0] == "oidc:shared@example.com" and names[1].startswith(names[0] + "#")
 
 
 def test_user_without_a_group_is_refused(cluster, browser):
