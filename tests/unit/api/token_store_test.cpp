@@ -88,7 +88,10 @@ TEST_F(TokenStoreTest, OnlyAValidScraperOutlastsAnOutage) {
     ASSERT_TRUE(run_task(tokens.authenticate_scraper(secrets[name], kNow)).ok());
   }
   ASSERT_TRUE(run_task(TokenStore(catalog, "").revoke_token("revoked", kNow)).ok());
-  run_task(tokens.verify_scrapers());
+  run_task([](TokenStore& store) -> Task<bool> {
+    co_await store.verify_scrapers();
+    co_return true;
+  }(tokens));
   catalog.set_error(absl::UnavailableError("no quorum"));
   for (const auto& [name, secret] : secrets)
     EXPECT_EQ(run_task(tokens.authenticate_scraper(secret, kMaxTimestamp - 1)).ok(), name == "valid") << name;
