@@ -97,6 +97,11 @@ TEST_F(TokenStoreTest, OnlyAValidScraperOutlastsAnOutage) {
     EXPECT_EQ(run_task(tokens.authenticate_scraper(secret, kMaxTimestamp - 1)).ok(), name == "valid") << name;
 }
 
+TEST_F(ApiTest, ViewOfTheAuditLogIsAudited) {
+  request_json("/v1/audit");
+  EXPECT_EQ(request_json("/v1/audit")["entries"].at(0)["action"], "list_audit");
+}
+
 TEST_F(ApiTest, DeletionThatWaitsForTheFinalSealEndsWithItsToken) {
   add_call(TestCall());
   const std::string id = index.calls.at(0).id();
