@@ -9,7 +9,9 @@
 #include "index/call_keeper.h"
 #include "index/call_search.h"
 #include "index/call_statistics.h"
+#include "index/deletion_witness.h"
 #include "index/loss_answers.h"
+#include "index/question_eraser.h"
 #include "index/row_losses.h"
 #include "index/rpc_methods.h"
 #include "index/search_terms.h"
@@ -140,6 +142,10 @@ class QuorumIndexClient : public IndexClient {
     return read_call_statistics(context_, quorum_, std::move(query));
   }
 
+  Task<StatusOr<uint64_t>> read_loss_digest() override {
+    return callcap::read_loss_digest(context_, quorum_);
+  }
+
   bool is_likely_available(const std::string& key) override {
     return get_row_shards(make_catalog_key(key)) & quorum_.predict_available_shards();
   }
@@ -182,7 +188,7 @@ class QuorumIndexClient : public IndexClient {
   }
 
   Task<Status> add_records(std::vector<pb::Record> records) override {
-    return quorum_.write_records(std::move(records));
+    return quorum_.write_records(std::move(records), LogQuorum::kRequired);
   }
 
   Task<Status> delete_call(pb::Manifest manifest, Timestamp deadline) override {
@@ -190,25 +196,32 @@ class QuorumIndexClient : public IndexClient {
                         co_await read_calls({from_proto(manifest.legs(0).id())}, manifest.start()));
     std::vector<pb::Record> tombstones;
     std::set<LegId> withholding_legs;
+    std::vector<LegScope> legs;
     for (const EvaluatedCall& call : calls) {
       std::ranges::move(make_tombstones(call.legs, call.record_range.start, call.deletion_end),
                         std::back_inserter(tombstones));
       for (const LegScope& leg : call.legs) {
+        legs.push_back(leg);
         if (!leg.withheld_ranges.empty()) withholding_legs.insert(leg.id);
       }
     }
     QuorumClient writer = quorum_.limit_write_time(deadline);
-    CO_RETURN_IF_ERROR(co_await writer.write_records(std::move(tombstones)));
+    const Status write_status = co_await writer.write_records(std::move(tombstones), LogQuorum::kRequired);
+    if (!is_log_error(write_status)) CO_RETURN_IF_ERROR(write_status);
     // The replicas of the tombstones repeat this until nothing is left.
     co_await erase_withheld_packets(context_, quorum_, std::move(withholding_legs), {});
     if (const Status status = co_await release_kept_blocks(calls); !status.ok())
       spdlog::warn("cannot free the space of the deleted call {}: {}", manifest.id(), get_message(status));
-    co_return absl::OkStatus();
+    if (const Status status = co_await erase_questions(context_, *this, std::move(legs)); !status.ok())
+      spdlog::warn("the questions of the deleted call {} stay until they expire: {}", manifest.id(),
+                   get_message(status));
+    co_return write_status;
   }
 
   Task<Status> put_entry(CatalogEntry entry) override {
     std::vector<pb::Row> rows = {make_catalog_row(std::move(entry))};
-    co_return (co_await quorum_.write_rows(std::move(rows))).error;
+    co_return (co_await quorum_.write_rows(std::move(rows), /*coverage_shards=*/0, LogQuorum::kRequired))
+        .error;
   }
 
   Task<StatusOr<CatalogEntry>> get_entry(std::string key) override {

@@ -1,6 +1,7 @@
 #include "unit/store/store_cluster.h"
 
 #include "codec/block.h"
+#include "store/object_readers.h"
 #include "store/segment_catalog.h"
 #include "store/segment_migrator.h"
 #include "store/store_role.h"
@@ -41,10 +42,12 @@ Bytes concatenate_frames(const Fragment& fragment) {
 }
 
 Task<> record_write(const Scheduler& scheduler, StoreClient& client, StoreCluster::Write& write,
-                    FragmentOrigin origin) {
+                    FragmentOrigin origin, bool is_replayed) {
   const Fragment& fragment = write.fragment;
-  write.location = co_await client.write_fragment(fragment.leg.call_id_hash, fragment.slice,
-                                                  serialize_fragment(fragment), origin);
+  const auto write_fragment =
+      is_replayed ? &StoreClient::write_replayed_fragment : &StoreClient::write_fragment;
+  write.location = co_await (client.*write_fragment)(fragment.leg.call_id_hash, fragment.slice,
+                                                     serialize_fragment(fragment), origin);
   write.acknowledgement_delay = scheduler.get_time() - get_slice_start(fragment.slice + 1);
 }
 
@@ -135,14 +138,21 @@ SimulatedNode& StoreCluster::add_store(pb::NodeInfo info) {
     if (!roles->object_store) return roles;
     roles->migrator = make_segment_migrator(context, *roles->catalog);
     roles->migrator->start_serving();
+    register_rpc(context.network, kGetNodeStatus,
+                 [this, &context](pb::Empty /*request*/) -> Task<StatusOr<pb::NodeStatus>> {
+                   co_return get_status(get_node(context.name));
+                 });
     return roles;
   });
 }
 
 std::unique_ptr<ObjectStore> StoreCluster::connect_object_store(NodeContext& context) {
   if (!object_store_after_) return nullptr;
-  auto store = std::make_unique<MemoryObjectStore>(context.loop, bucket_);
+  const auto other = other_buckets_.find(context.name);
+  auto store = std::make_unique<MemoryObjectStore>(context.loop,
+                                                   other == other_buckets_.end() ? bucket_ : *other->second);
   context.object_store = store.get();
+  serve_object_checks(context);
   context.object_store_after = *object_store_after_;
   return store;
 }
@@ -165,15 +175,16 @@ int64_t StoreCluster::run_until_emission() {
 }
 
 StoreCluster::Write& StoreCluster::start_write(const std::string& client, uint64_t call, int64_t slice,
-                                               size_t packet_count) {
-  return start_write(make_fragment(client, call, slice, packet_count), {});
+                                               size_t packet_count, bool is_replayed) {
+  return start_write(make_fragment(client, call, slice, packet_count), {}, is_replayed);
 }
 
-StoreCluster::Write& StoreCluster::start_write(const Fragment& fragment, const FragmentOrigin& origin) {
+StoreCluster::Write& StoreCluster::start_write(const Fragment& fragment, const FragmentOrigin& origin,
+                                               bool is_replayed) {
   Write& write = writes_.emplace_back(Write{fragment});
   get_node(fragment.node)
       .get_context()
-      .loop.spawn_task(record_write(*this, get_client(fragment.node), write, origin));
+      .loop.spawn_task(record_write(*this, get_client(fragment.node), write, origin, is_replayed));
   return write;
 }
 

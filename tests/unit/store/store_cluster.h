@@ -38,6 +38,8 @@ class StoreCluster : public SimulatedCluster {
   StoreOptions& get_store_options(const std::string& name) { return store_options_[name]; }
   MemoryCatalog& get_catalog() { return catalog_; }
   MemoryBucket& get_bucket() { return bucket_; }
+  // From its next start, the node has `bucket` instead, which must outlive the cluster.
+  void set_bucket(const std::string& name, MemoryBucket& bucket) { other_buckets_[name] = &bucket; }
   template <typename T>
   T run_task(Task<T> task) {
     return get_node("relay").run_task(std::move(task));
@@ -45,8 +47,9 @@ class StoreCluster : public SimulatedCluster {
 
   // Runs until sniffers would emit the next slice, and returns that slice.
   int64_t run_until_emission();
-  Write& start_write(const std::string& client, uint64_t call, int64_t slice, size_t packet_count = 20);
-  Write& start_write(const Fragment& fragment, const FragmentOrigin& origin);
+  Write& start_write(const std::string& client, uint64_t call, int64_t slice, size_t packet_count = 20,
+                     bool is_replayed = false);
+  Write& start_write(const Fragment& fragment, const FragmentOrigin& origin, bool is_replayed = false);
   void start_slice(size_t call_count, size_t packet_count = 20);
   // Expects every started write to succeed.
   void finish_writes();
@@ -75,6 +78,7 @@ class StoreCluster : public SimulatedCluster {
   MemoryCatalog catalog_{*this, get_options().retention};
   std::optional<Duration> object_store_after_;
   MemoryBucket bucket_;
+  std::map<std::string, MemoryBucket*> other_buckets_;
   std::map<std::string, StoreOptions> store_options_;
   std::list<Write> writes_;
   size_t store_count_ = 0;
