@@ -9,13 +9,33 @@ import pytest
 from capture_files import encode_pcap, read_pcap, read_pcapng
 from test_real_stack import run_split
 
+from tests.known_issues import KNOWN_ISSUE, check_violations
 from tools.harness.processes import REPOSITORY_ROOT
 
 CASE_DIRECTORY = REPOSITORY_ROOT / "tests/data/split-cases"
 RECORDING_DIRECTORY = REPOSITORY_ROOT / "tests/data/recordings"
-OPEN_BUGS: set[str] = set()
+# The first difference that each open bug causes.
+OPEN_BUGS = {
+    "equal-tags-callee-bye": r"call a: 1 unexpected gaps, such as \['incomplete_message'",
+    "fax-fec-lost-packet": r"call a: 1 wrong findings, such as \['fax_failed'",
+    "fax-without-answer-is-no-failure": r"call a: 1 missed findings, such as \['fax_failed'",
+    "fax-without-indicators": r"call a: 1 wrong findings, such as \['fax_failed'",
+    "freeswitch-drops-and-renumbers": r"call a: 1 missed findings, such as \['packet_loss'",
+    "freeswitch-socket-wakeup-gap": r"call a: 1 unexpected gaps, such as \['ambiguous'",
+    "icmp-at-start-extends-outage": r"call a: 1 wrong findings, such as \['one_way_audio'",
+    "last-rtcp-of-first-leg": r"call a: 1 unexpected gaps, such as \['ambiguous'",
+    "opensips-b2bua-audio-directions": r"call a: 2 wrong findings, such as \['media_not_forwarded'",
+    "opensips-branch-delete-second-call": "2 dumps, expected 1",
+    "opensips-siprec-rtpengine": "3 dumps, expected 1",
+    "opensips-siprec-rtpproxy": "2 dumps, expected 1",
+    "rtcp-first-report-after-20-s": r"call a: 1 missed findings, such as \['packet_loss'",
+    "rtcp-two-report-blocks": r"call a: 1 wrong findings, such as \['one_way_audio'",
+    "rtpproxy-version-probe-gap": r"call a: 2 unexpected gaps, such as \['incomplete_message'",
+    "tls13-handshake-in-many-records": r"call a: 1 unexpected gaps, such as \['encrypted'",
+    "unreachable-recorder-one-way-audio": r"call a: 1 wrong findings, such as \['one_way_audio'",
+}
 EXPECTED_FAILURE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-CASES = [pytest.param(name, marks=[EXPECTED_FAILURE] if name in OPEN_BUGS else [])
+CASES = [pytest.param(name, marks=[KNOWN_ISSUE] if name in OPEN_BUGS else [])
          for name in sorted(str(path.parent.relative_to(CASE_DIRECTORY))
                             for path in CASE_DIRECTORY.rglob("expected.json"))]
 SINGLE_FILE_NAME = "capture.pcap"
@@ -177,8 +197,14 @@ def assert_dumps_match_labels(case_directory: Path, output_directory: Path, **ov
 
 
 @pytest.mark.parametrize("case", CASES)
-def test_dumps_match_labels(case, tmp_path):
-    assert_dumps_match_labels(CASE_DIRECTORY / case, tmp_path)
+def test_dumps_match_labels(case, tmp_path, monkeypatch):
+    monkeypatch.chdir(CASE_DIRECTORY / case)  # The options can name files of the case.
+    try:
+        assert_dumps_match_labels(CASE_DIRECTORY / case, tmp_path)
+    except AssertionError as error:
+        if case not in OPEN_BUGS or "foreign" in str(error):
+            raise
+        check_violations([str(error)], OPEN_BUGS[case])
     if "--link-header" in json.loads((CASE_DIRECTORY / case / "expected.json").read_text())["options"]:
         assert_dumps_match_labels(CASE_DIRECTORY / case, tmp_path / "parts", options=[], allow_split=True)
 

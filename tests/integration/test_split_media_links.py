@@ -256,3 +256,13 @@ def test_removed_packets_never_link_unrelated_calls(seed: int, tmp_path: Path) -
                  if frame[1][12:24] not in removed_flows and generator.random() >= removed_share]
     for ids in list_call_ids(list_manifests(capture, tmp_path)):
         assert any(call_ids.issuperset(ids) for call_ids in capture.call_ids.values())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_unlinked_legs_of_forty_calls_between_two_numbers_have_gaps(tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    for index in range(40):
+        for is_incoming, delay in (True, 0), (False, 0.01):
+            Leg(capture, f"call{index}", is_incoming, 2 * index + delay, 100)
+    assert all(len(manifest["call_ids"]) == 2 or manifest["gaps"]
+               for manifest in list_manifests(capture, tmp_path))
