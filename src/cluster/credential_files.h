@@ -19,6 +19,8 @@ struct CredentialFiles {
 Status write_credential_files(const std::filesystem::path& directory, const CredentialFiles& files);
 // Replaces cert.pem atomically, if `certificate` is valid for the directory's key and CA.
 Status replace_certificate(const std::filesystem::path& directory, const std::string& certificate);
+// Replaces `path` atomically and durably. It gets the owner of the key.pem beside it.
+Status replace_secret_file(const std::filesystem::path& path, const std::string& content);
 // Returns the block of key.pem that all nodes share.
 StatusOr<std::string> read_cluster_secrets(const std::filesystem::path& directory);
 

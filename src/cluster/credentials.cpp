@@ -23,6 +23,7 @@ constexpr int kCaValidityDays = 20 * 365;
 constexpr char kCaNamePrefix[] = "callcap CA ";
 
 constexpr char kDiskKeyLabel[] = "CALLCAP DISK KEY V1";
+constexpr char kDiskKeyFileName[] = "disk.key";
 
 struct ClusterSecrets {
   uint64_t hash_key;
@@ -69,16 +70,36 @@ StatusOr<Value> decode_secret(std::string_view text, const char* label, std::str
   return *value;
 }
 
-// The disk key depends only on the cluster and `name`, so a node with a new certificate can read its files.
-StatusOr<std::string> encode_secrets(const Path& directory, std::string_view name) {
+std::string encode_disk_key(const DiskKey& key) {
+  return encode_pem([&](BIO* output) { PEM_write_bio(output, kDiskKeyLabel, "", key.data(), sizeof(key)); });
+}
+
+StatusOr<DiskKey> read_disk_key(const Path& directory, std::string_view key_file_text, const EVP_PKEY& key) {
+  const Path path = directory / kDiskKeyFileName;
+  if (access(path.c_str(), F_OK) == 0) {
+    ASSIGN_OR_RETURN(const std::string text, read_text_file(path));
+    return decode_secret<DiskKey>(text, kDiskKeyLabel, "cannot read " + path.string());
+  }
+  // `callcap join` and releases up to 0.4.0 write no disk key.
+  return decode_secret<DiskKey>(key_file_text, kDiskKeyLabel, "")
+      .value_or(derive_disk_key(encode_private_key(key), ""));
+}
+
+// A new disk key depends only on the cluster and `name`.
+StatusOr<std::string> encode_secrets(const Path& directory, std::string_view name,
+                                     const Path& output_directory) {
   ASSIGN_OR_RETURN(const std::string cluster_key, read_secret(directory / "cluster.key"));
   ASSIGN_OR_RETURN(const std::string admin_token, read_secret(directory / "admin.token"));
   ClusterSecrets secrets{.hash_key = hash_text(cluster_key)};
   hash_token(admin_token).copy(secrets.admin_token_hash, sizeof(secrets.admin_token_hash));
+  const StatusOr<NodeCredentials> existing = load_node_credentials(output_directory);
+  const DiskKey disk_key = existing.ok() && existing->name == name && existing->hash_key == secrets.hash_key
+                               ? existing->disk_key
+                               : derive_disk_key(cluster_key, name);
   return encode_pem([&](BIO* output) {
-    PEM_write_bio(output, kSecretsLabel, "", reinterpret_cast<uint8_t*>(&secrets), sizeof(secrets));
-    PEM_write_bio(output, kDiskKeyLabel, "", derive_disk_key(cluster_key, name).data(), sizeof(DiskKey));
-  });
+           PEM_write_bio(output, kSecretsLabel, "", reinterpret_cast<uint8_t*>(&secrets), sizeof(secrets));
+         }) +
+         encode_disk_key(disk_key);
 }
 
 bool is_valid_name(std::string_view name, size_t max_size) {
@@ -129,7 +150,7 @@ Status issue_certificate(const Path& cluster_directory, const std::string& name,
       return absl::InvalidArgumentError("'" + host_name + "' is not a host name");
   }
   ASSIGN_OR_RETURN(const auto authority, CertificateAuthority::load_authority(cluster_directory));
-  ASSIGN_OR_RETURN(const std::string secrets, encode_secrets(cluster_directory, name));
+  ASSIGN_OR_RETURN(const std::string secrets, encode_secrets(cluster_directory, name, output_directory));
   const Key key = generate_key();
   ASSIGN_OR_RETURN(const std::string certificate,
                    authority.issue_certificate({name, addresses, host_names, roles}, *key));
@@ -146,9 +167,7 @@ StatusOr<NodeCredentials> load_node_credentials(const Path& directory) {
   RETURN_IF_ERROR(add_context(secrets.status(),
                               "--credentials must be an output directory of `callcap issue-certificate`"));
   ASSIGN_OR_RETURN(const Key key, read_private_key(files.key_file));
-  // `callcap join` and releases up to 0.4.0 write no disk key.
-  const DiskKey disk_key = decode_secret<DiskKey>(*text, kDiskKeyLabel, context)
-                               .value_or(derive_disk_key(encode_private_key(*key), ""));
+  ASSIGN_OR_RETURN(const DiskKey disk_key, read_disk_key(directory, *text, *key));
   ASSIGN_OR_RETURN(const Timestamp expires_at, read_chain_expiry(files));
   ASSIGN_OR_RETURN(const std::vector<Certificate> chain, read_certificates(files.certificate_file));
   return NodeCredentials{files,
@@ -158,6 +177,12 @@ StatusOr<NodeCredentials> load_node_credentials(const Path& directory) {
                          get_common_name(*chain.front()),
                          find_certified_roles(*chain.front()),
                          disk_key};
+}
+
+Status save_disk_key(const Path& directory, const DiskKey& key) {
+  const std::string text = encode_disk_key(key);
+  if (read_text_file(directory / kDiskKeyFileName).value_or("") == text) return absl::OkStatus();
+  return replace_secret_file(directory / kDiskKeyFileName, text);
 }
 
 std::string generate_token() {

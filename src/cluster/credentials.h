@@ -13,7 +13,7 @@ Status create_cluster_credentials(const std::filesystem::path& directory);
 
 // Writes ca.pem, cert.pem and key.pem, valid for both ends of a TLS connection. After the private key,
 // key.pem has a PEM block with the cluster's hash key and the hash of the admin token, and one with the
-// node's disk key.
+// node's disk key. The node's existing credentials in `output_directory` pass on their disk key.
 Status issue_certificate(const std::filesystem::path& cluster_directory, const std::string& name,
                          const std::vector<IpAddress>& addresses, const std::vector<std::string>& host_names,
                          const std::filesystem::path& output_directory, RoleMask roles = kAllRoles);
@@ -28,7 +28,10 @@ struct NodeCredentials {
   DiskKey disk_key{};
 };
 
+// The disk key is that of disk.key, or else that of key.pem.
 StatusOr<NodeCredentials> load_node_credentials(const std::filesystem::path& directory);
+// Writes disk.key unless it has `key`, so that the key outlasts a replacement of key.pem.
+Status save_disk_key(const std::filesystem::path& directory, const DiskKey& key);
 
 // Returns 256 random bits in hexadecimal.
 std::string generate_token();

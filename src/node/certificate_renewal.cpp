@@ -41,11 +41,16 @@ Task<> CertificateRenewer::maintain_certificate() {
     co_await sleep_for(context_.loop, std::min(interval, kExpiryUpdateInterval));
     if (context_.loop.get_monotonic_time() >= attempt_time) {
       renewal_status_ = co_await renew_if_due();
+      if (!renewal_status_.ok())
+        spdlog::warn("cannot renew the certificate: {}", get_message(renewal_status_));
       interval = std::min(2 * interval, kMaxAttemptInterval);
       attempt_time = context_.loop.get_monotonic_time() + interval;
     }
-    const StatusOr<NodeCredentials> credentials = co_await run_in_worker(
-        context_.loop, WorkerPool::kControl, [this] { return load_node_credentials(directory_); });
+    const StatusOr<NodeCredentials> credentials =
+        co_await run_in_worker(context_.loop, WorkerPool::kControl, [this] {
+          save_disk_key(directory_, disk_key_).IgnoreError();
+          return load_node_credentials(directory_);
+        });
     if (credentials.ok()) expires_at_ = credentials->expires_at;
   }
 }

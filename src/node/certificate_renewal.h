@@ -13,13 +13,14 @@ inline constexpr RpcMethod<pb::RenewalMessage, pb::RenewalMessage> kRenewCertifi
 // The node must have the CA key in `credentials_directory` when a request arrives.
 void serve_certificate_renewals(NodeContext& context, std::filesystem::path credentials_directory);
 
-// Has an issuer renew the node's certificate in the last third of its validity. The key stays. Used on the
-// event loop only.
+// Has an issuer renew the node's certificate in the last third of its validity. The key stays. Also
+// writes disk.key again if the directory is replaced. Used on the event loop only.
 class CertificateRenewer {
  public:
   CertificateRenewer(NodeContext& context, const NodeCredentials& credentials)
       : context_(context),
         directory_(credentials.files.certificate_file.parent_path()),
+        disk_key_(credentials.disk_key),
         expires_at_(credentials.expires_at) {}
 
   Task<> maintain_certificate();
@@ -30,6 +31,7 @@ class CertificateRenewer {
 
   NodeContext& context_;
   const std::filesystem::path directory_;
+  const DiskKey disk_key_;
   Timestamp expires_at_;  // As in NodeCredentials.
   Status renewal_status_;
 };

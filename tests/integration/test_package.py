@@ -72,6 +72,14 @@ def test_service_unit_is_valid(root, tmp_path, name):
     assert "callcap" not in run_command("systemd-analyze", "verify", "--man=no", tmp_path / name).stderr
 
 
+@pytest.mark.parametrize("name, directory", [("callcap.service", "/etc/callcap/credentials"),
+                                             ("callcap@.service", "/etc/callcap/gw7")])
+def test_service_can_write_its_credentials(root, name, directory):
+    unit = (root / "usr/lib/systemd/system" / name).read_text().replace("%i", "gw7")
+    paths = re.search("(?m)^ReadWritePaths=(.*)", unit)[1].split()
+    assert any(f"{directory}/".startswith(path.removeprefix("-") + "/") for path in paths)
+
+
 def test_man_page_describes_every_command(root):
     result = run_command("man", "--warnings", "--local-file", root / "usr/share/man/man1/callcap.1.gz",
                          environment={"LC_ALL": "C", "MANWIDTH": "120"})

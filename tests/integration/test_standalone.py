@@ -68,6 +68,20 @@ def read_node_status(run_client):
     return json.loads(run_client("status", "--json").stdout)["nodes"][0]
 
 
+def remove_disk_key(key_file):
+    """Leaves the file as `callcap join` writes it."""
+    key_file.write_text(key_file.read_text().partition("-----BEGIN CALLCAP DISK KEY")[0])
+
+
+def replace_credentials(host, keeps_directory):
+    output_directory = host.directory / "issued"
+    run_command(CALLCAP, "issue-certificate", "--credentials", host.directory / "credentials", "--name",
+                "standalone", "--address", "127.0.0.1", "--output-directory", output_directory)
+    if not keeps_directory:
+        shutil.rmtree(host.directory / "node")
+    shutil.copytree(output_directory, host.directory / "node", dirs_exist_ok=True)
+
+
 def test_standalone_node_captures_calls_across_restarts(tmp_path):
     with contextlib.ExitStack() as stack:
         host = create_host(stack, tmp_path / "standalone")
@@ -75,12 +89,14 @@ def test_standalone_node_captures_calls_across_restarts(tmp_path):
         command = (f"{prepare_node_command(host)} --hep-listen {CALLEE_ADDRESS}:9060 "
                    f"--hep-sender {CALLER_ADDRESS}")
         run_client = functools.partial(host.run_command, CALLCAP, environment=get_client_environment(host))
+        remove_disk_key(host.directory / "node/key.pem")
 
         node = host.start_command("node", "sh", "-c", command)
         host.wait_for_port(7443)
         wait_until(lambda: "1 of 1 nodes ready" in run_client("status").stdout, "the node is ready")
         calls.start_call(talk_ms=10_000)
         for signal_number, expected_exit_code in (signal.SIGTERM, 0), (signal.SIGKILL, -signal.SIGKILL):
+            replace_credentials(host, keeps_directory=signal_number == signal.SIGKILL)
             node.send_signal(signal_number)
             assert node.wait(timeout=60) == expected_exit_code
             node = host.start_command("node", "sh", "-c", command)

@@ -1,6 +1,7 @@
 #include "cluster/credentials.h"
 
 #include <gmock/gmock.h>
+#include <openssl/hmac.h>
 
 #include "base/files.h"
 #include "cluster/credential_files.h"
@@ -40,6 +41,50 @@ TEST_F(CredentialsTest, DiskKeyIsThatOfOneNodeAndOutlastsItsCertificate) {
   const DiskKey key = issue_and_load("relay1")->disk_key;
   EXPECT_NE(issue_and_load("relay2")->disk_key, key);
   EXPECT_EQ(issue_and_load("relay1")->disk_key, key);
+}
+
+// The credentials are as `callcap join` and release 0.4.0 write them.
+class DerivedDiskKeyTest : public CredentialsTest {
+ protected:
+  DerivedDiskKeyTest() {
+    CALLCAP_CHECK(issue_and_load("relay1").ok());
+    const std::string text = *read_text_file(directory / "node/key.pem");
+    private_key = text.substr(0, text.find("-----BEGIN CALLCAP"));
+    CALLCAP_CHECK(
+        write_text_file(directory / "node/key.pem", private_key + *read_cluster_secrets(directory / "node"))
+            .ok());
+    disk_key = load_node_credentials(directory / "node")->disk_key;
+  }
+
+  std::string private_key;
+  DiskKey disk_key{};
+};
+
+TEST_F(DerivedDiskKeyTest, IsThatOfThePreviousRelease) {
+  const std::string_view message = "CALLCAP DISK KEY V1 ";
+  DiskKey expected_key;
+  HMAC(EVP_sha256(), private_key.data(), static_cast<int>(private_key.size()), as_bytes(message).data(),
+       message.size(), expected_key.data(), nullptr);
+  EXPECT_EQ(disk_key, expected_key);
+}
+
+TEST_F(DerivedDiskKeyTest, OutlastsACertificateThatIsIssuedInPlace) {
+  EXPECT_EQ(issue_and_load("relay1")->disk_key, disk_key);
+}
+
+TEST_F(DerivedDiskKeyTest, SavedKeyOutlastsCopiedCredentials) {
+  ASSERT_TRUE(save_disk_key(directory / "node", disk_key).ok());
+  EXPECT_EQ(std::filesystem::status(directory / "node/disk.key").permissions(), std::filesystem::perms{0600});
+  ASSERT_TRUE(issue_certificate(directory / "cluster", "relay1", {}, {}, directory / "copy").ok());
+  std::filesystem::copy(directory / "copy", directory / "node",
+                        std::filesystem::copy_options::overwrite_existing);
+  EXPECT_EQ(load_node_credentials(directory / "node")->disk_key, disk_key);
+}
+
+TEST_F(DerivedDiskKeyTest, DamagedFileIsReported) {
+  ASSERT_TRUE(write_text_file(directory / "node/disk.key", "damaged").ok());
+  EXPECT_THAT(get_message(load_node_credentials(directory / "node").status()),
+              testing::HasSubstr("disk.key"));
 }
 
 TEST_F(CredentialsTest, RenewalKeepsTheRoles) {
