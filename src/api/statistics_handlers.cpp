@@ -80,8 +80,13 @@ StatusOr<StatisticsQuery> parse_statistics_query(const ApiRequest& request, Time
     query.range.start =
         query.range.end - (query.interval % kMinute == 0 ? kDay : kDefaultIntervalCount * query.interval);
   }
+  // After a raised retention, the index's horizon is later than this node's.
+  ApiBackend& backend = request.backend;
+  const StatusOr<Timestamp> index_horizon =
+      backend.run_on_loop([&] { return backend.index.read_retention_horizon(); });
+  RETURN_IF_ERROR(to_unavailable(index_horizon.status()));
   query.range.start =
-      std::max({query.range.start, request.backend.node.get_retention_horizon(), Timestamp{0}});
+      std::max({query.range.start, backend.node.get_retention_horizon(), *index_horizon, Timestamp{0}});
   query.range.end = std::max(query.range.end, query.range.start);
   if (query.interval == 0) query.interval = choose_interval(query.range);
   return query;

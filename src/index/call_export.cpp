@@ -105,8 +105,7 @@ class PageReader {
   PageReader(NodeContext& context, QuorumClient& quorum, const ExportQuery& query, Cursor cursor)
       : context_(context), quorum_(quorum), query_(query), cursor_(std::move(cursor)) {
     request_.set_limit_per_shard(std::max<size_t>(1, query.page_size / kShardCount));
-    *request_.mutable_start_range() = to_proto(
-        TimeRange{std::max(query.start_range.start, context.get_retention_horizon()), query.start_range.end});
+    *request_.mutable_start_range() = to_proto(query.start_range);
   }
 
   Task<StatusOr<ExportPage>> read_page() {
@@ -177,10 +176,16 @@ class PageReader {
 }  // namespace
 
 Task<StatusOr<ExportPage>> read_export_page(NodeContext& context, QuorumClient& quorum, ExportQuery query) {
+  // After a raised retention, the index's horizon is later than this node's.
+  const RowSet rows =
+      co_await quorum.read_range(make_prefix_range(make_catalog_key("")), quorum.choose_available_shard(), 1);
+  CO_RETURN_IF_ERROR(rows.failures.error);
+  const Timestamp horizon = std::max(rows.retention_horizon, context.get_retention_horizon());
+  query.start_range.start = std::max(query.start_range.start, horizon);
   const Timestamp now = context.clock.get_time();
   Cursor cursor{.time = now - kFeedDelay, .position = encode_key_integer(0)};
   if (!query.cursor.empty()) {
-    CO_ASSIGN_OR_RETURN(cursor, parse_cursor(query.cursor, {context.get_retention_horizon(), now}));
+    CO_ASSIGN_OR_RETURN(cursor, parse_cursor(query.cursor, {horizon, now}));
   }
   PageReader reader(context, quorum, query, std::move(cursor));
   co_return co_await reader.read_page();

@@ -108,8 +108,10 @@ CallRecordVersions list_row_versions(const LegId& leg, std::string_view values) 
   CallRecordVersions versions;
   const std::string merged =
       contains_fact(values, {pb::Record::kDeletion}) ? merge_values(make_leg_key(leg), values) : "";
-  for (const pb::Record& record : select_records(merged.empty() ? values : merged, {pb::Record::kSeal}))
-    add_latest_versions(leg, record, versions);
+  for (const pb::Record& record : select_records(merged.empty() ? values : merged, {pb::Record::kSeal})) {
+    // The call of such a seal had expired before its backup.
+    if (record.restored_horizon() == 0) add_latest_versions(leg, record, versions);
+  }
   return versions;
 }
 

@@ -42,6 +42,7 @@ class FakeIndex : public IndexClient {
   }
   Task<StatusOr<ExportPage>> export_calls(ExportQuery /*query*/) override { co_return ExportPage(); }
   Task<StatusOr<Statistics>> read_statistics(StatisticsQuery /*query*/) override { co_return Statistics(); }
+  Task<StatusOr<Timestamp>> read_retention_horizon() override { co_return retention_horizon; }
   Task<StatusOr<std::vector<NodeCoverage>>> get_coverage() override { co_return coverage; }
   Task<Status> add_records(std::vector<pb::Record> /*records*/) override { co_return absl::OkStatus(); }
   Task<Status> keep_call(pb::Manifest /*manifest*/, std::vector<pb::Record> kept_fragments,
@@ -68,6 +69,7 @@ class FakeIndex : public IndexClient {
   std::vector<pb::Record> withheld_fragments;
   StatusOr<std::vector<NodeCoverage>> coverage = std::vector<NodeCoverage>();
   SearchQuery last_query;
+  Timestamp retention_horizon = 0;
   Status error;
 };
 

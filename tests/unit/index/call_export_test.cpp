@@ -232,5 +232,21 @@ TEST_F(CallExportTest, RetentionExpiresRecordsAndRefusesAnOldCursor) {
     EXPECT_THAT(key[2], testing::AnyOf('A', 'D', 'G', kPositionSeries));
 }
 
+TEST_F(CallExportTest, RaisedRetentionRevivesNoRecordAndNoCursor) {
+  start_with_edge();
+  ExportQuery old_query;
+  export_calls(old_query);
+  publish_failovers("old", 3);
+  cluster->run_for(3 * kMinute);
+  publish_failovers("new", 1);
+  ASSERT_EQ(export_call_ids().size(), 3u);
+  for (const Duration retention : {2 * kMinute, kDay}) {
+    for (const auto& [name, node] : cluster->get_nodes()) node->get_context().retention = retention;
+    cluster->run_for(40 * kSecond);
+  }
+  EXPECT_THAT(export_call_ids(), testing::ElementsAre("new0"));
+  EXPECT_TRUE(absl::IsInvalidArgument(run_task(get_client().export_calls(old_query)).status()));
+}
+
 }  // namespace
 }  // namespace callcap

@@ -417,6 +417,16 @@ TEST_F(RaisedRetentionTest, RestoreBringsBackNoExpiredCall) {
   EXPECT_THAT(search_call_ids({}), testing::ElementsAre("new0"));
 }
 
+TEST_F(RaisedRetentionTest, RestoreBringsBackNoExpiredCallRecord) {
+  const Bytes backup = back_up_expired_call(3);
+  for (const char* node : {"index1", "index2", "index3"}) erase_disk(node);
+  cluster->run_for(20 * kSecond);
+  restore_backup("index1", backup);
+  const ExportPage page = run_task(get_client().export_calls({.page_size = 1000})).value();
+  ASSERT_EQ(page.calls.size(), 1u);
+  EXPECT_THAT(page.calls[0].record.call_ids(), Contains("new0"));
+}
+
 TEST_F(RaisedRetentionTest, HorizonAfterARestoreIsThatOfTheBackup) {
   const Bytes backup = back_up_expired_call(3);
   const Timestamp previous_horizon = run_task(get_client().get_coverage())->at(0).retention_horizon;
