@@ -1,5 +1,6 @@
 #include "node/node.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <csignal>
@@ -213,7 +214,7 @@ class Node {
                      *clock_);
     context_->object_store = object_store_.get();
     context_->object_store_after = options_.object_store_after;
-    context_->recording_rules = &recording_rules_.emplace(*context_);
+    context_->recording_rules = &recording_rules_.emplace(*context_, &standalone_rules_.emplace(*context_));
     update_retention();
     loop_.spawn_task(certificate_renewer_.emplace(*context_, credentials_).maintain_certificate());
     if (options_.is_index) serve_certificate_renewals(*context_, options_.credentials_directory);
@@ -334,6 +335,7 @@ class Node {
     add_metric(status, "process_heap_bytes", "Allocated memory, without the pooled packet buffers.",
                get_heap_size());
     certificate_renewer_->report_status(status);
+    standalone_rules_->report_status(status);
     if (!credentials_.roles && !options_.is_standalone) {
       raise_alert(
           status, "certificate_without_roles",
@@ -389,6 +391,7 @@ class Node {
   std::optional<Peers> peers_;
   std::optional<SynchronizedClock> clock_;
   std::optional<NodeContext> context_;
+  std::optional<StandaloneRules> standalone_rules_;
   std::optional<RuleFollower> recording_rules_;
   std::optional<CertificateRenewer> certificate_renewer_;
   std::optional<NodeRoles> roles_;
@@ -401,6 +404,13 @@ class Node {
 StatusOr<int> run_until_signal(const NodeOptions& options, const InjectedCapture& capture,
                                const sigset_t& signals) {
   ASSIGN_OR_RETURN(NodeCredentials credentials, load_node_credentials(options.credentials_directory));
+  const auto retain_disk_key = [&options, key = credentials.disk_key] {
+    if (const Status status = save_disk_key(options.credentials_directory, key); !status.ok())
+      spdlog::warn("a new key.pem can make the capture logs unreadable: {}", get_message(status));
+  };
+  retain_disk_key();
+  // The operator may have replaced the whole directory by then. The node's threads have ended.
+  const absl::Cleanup cleanup = retain_disk_key;
   Node node(options, std::move(credentials), capture);
   RETURN_IF_ERROR(node.open_resources());
   // A cluster's node may now wait for other nodes, which must not block `systemctl start`.

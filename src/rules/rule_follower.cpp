@@ -57,6 +57,10 @@ std::string RuleFollower::choose_index_node() {
 }
 
 Task<> RuleFollower::follow_rules() {
+  if (standalone_rules_) {
+    for (const pb::Rule& rule : co_await standalone_rules_->load_rules()) rules_.add_rule(rule);
+    filter_.reset();
+  }
   std::map<std::string, pb::RuleCursor> cursors;
   Timestamp expiry_time = 0;
   for (std::string node = choose_index_node();;) {
@@ -71,6 +75,7 @@ Task<> RuleFollower::follow_rules() {
       // Cluster time can step back.
       confirmed_at_ = std::min(now, std::max(confirmed_at_, update->confirmed_at()));
       confirmed_.notify_all();
+      if (standalone_rules_) co_await standalone_rules_->apply_update(*update);
     }
     if (now >= expiry_time) {
       expiry_time = now + kHour;

@@ -2,6 +2,7 @@
 
 #include "cluster/node_context.h"
 #include "rules/rule_set.h"
+#include "rules/standalone_rules.h"
 #include "runtime/synchronization.h"
 
 namespace callcap {
@@ -9,7 +10,8 @@ namespace callcap {
 // A node's copy of the recording rules, which it gets from the index nodes. Used on the event loop only.
 class RuleFollower {
  public:
-  explicit RuleFollower(NodeContext& context) : context_(context), confirmed_(context.loop) {}
+  explicit RuleFollower(NodeContext& context, StandaloneRules* standalone_rules = nullptr)
+      : context_(context), standalone_rules_(standalone_rules), confirmed_(context.loop) {}
 
   // For the calls that start now. The pointer changes when the filter does.
   const std::shared_ptr<const SelectorFilter>& get_filter();
@@ -25,6 +27,7 @@ class RuleFollower {
   std::string choose_index_node();
 
   NodeContext& context_;
+  StandaloneRules* const standalone_rules_;
   Condition confirmed_;
   RuleSet rules_;
   std::shared_ptr<const SelectorFilter> filter_;  // Null if the rules have changed.
