@@ -5,7 +5,7 @@
 #include "api/http_message.h"
 #include "cluster/deleted_blocks.h"
 #include "index/call_keeper.h"
-#include "index/change_marker.h"
+#include "index/logged_catalog.h"
 #include "index/tombstone_check.h"
 #include "records/conversions.h"
 #include "runtime/synchronization.h"
@@ -23,8 +23,6 @@ constexpr Duration kDeletionTimeout = kMinute;
 // How far the clock of a replica may lag that of a node that keeps a call.
 constexpr Duration kMaxReplicaClockLag = 10 * kSecond;
 constexpr char kNewlyKeptPrefix[] = "newly-kept/";
-constexpr char kReleasePrefix[] = "released/";
-constexpr char kReleaseMarkerName[] = "released";
 // A release has written its records within this time of its entry, or has failed.
 constexpr Duration kReleaseTimeout = 15 * kSecond;
 // That of the intents of release 0.4.0, whose deletions have no deadline.
@@ -98,23 +96,34 @@ Task<StatusOr<bool>> confirm_keep(NodeContext& context, IndexClient& index, std:
   }
 }
 
-Task<Status> check_call_is_unkept(IndexClient& index, std::string id) {
+Task<Status> check_call_is_unkept(IndexClient& index, HoldReader& holds, std::string id) {
   const StatusOr<std::vector<pb::Manifest>> calls = co_await index.find_calls(id);
   CO_RETURN_IF_ERROR(to_unavailable(calls.status()));
-  if (std::ranges::any_of(*calls, &pb::Manifest::is_kept))
-    co_return absl::FailedPreconditionError("it is kept");
+  for (const pb::Manifest& call : *calls) {
+    // A hold keeps a call only some seconds after the hold's start and the call's seal.
+    const StatusOr<bool> has_hold = co_await holds.has_hold(call);
+    if (call.is_kept() || has_hold.value_or(false)) co_return absl::FailedPreconditionError("it is kept");
+    CO_RETURN_IF_ERROR(to_unavailable(has_hold.status()));
+  }
   co_return absl::OkStatus();
 }
 
 // A released call has an entry under the time at which it is due. The value is its manifest id.
-std::string make_release_key(Timestamp due_time, std::string_view id) {
-  return fmt::format("{}{:016x}/{}", kReleasePrefix, due_time, id);
+std::string make_due_prefix(Timestamp due_time) {
+  return fmt::format("{}{:016x}/", kReleasedCallKeyPrefix, due_time);
 }
 
+// The key of an entry ends with the retention from which its time was computed.
+std::string make_retention_suffix(Duration retention) { return fmt::format("/{}", retention); }
+
+// A key is never reused, because a removed entry stays removed.
 Task<Status> schedule_expiry(NodeContext& context, Catalog& catalog, const pb::Manifest& call,
                              Duration min_delay) {
-  const Timestamp due_time = std::max(context.clock.get_time() + min_delay, call.end() + context.retention);
-  return catalog.put_entry({make_release_key(due_time, call.id()), 1, call.id()});
+  const Duration retention = context.retention;
+  const Timestamp due_time = std::max(context.clock.get_time() + min_delay, call.end() + retention);
+  return catalog.put_entry({fmt::format("{}{:016x}{}", make_due_prefix(due_time),
+                                        context.loop.generate_random(), make_retention_suffix(retention)),
+                            1, call.id()});
 }
 
 }  // namespace
@@ -139,6 +148,12 @@ Task<Status> copy_and_keep_call(NodeContext& context, IndexClient& index, StoreC
 }
 
 Task<Status> delete_unkept_call(NodeContext& context, IndexClient& index, pb::Manifest manifest) {
+  HoldReader holds(context.loop, index);
+  co_return co_await delete_unkept_call(context, index, holds, std::move(manifest));
+}
+
+Task<Status> delete_unkept_call(NodeContext& context, IndexClient& index, HoldReader& holds,
+                                pb::Manifest manifest) {
   const Timestamp deadline = context.clock.get_time() + kDeletionTimeout;
   const CatalogEntry intent{.key = fmt::format("{}{:016x}", make_intent_prefix(manifest.legs(0).id()),
                                                context.loop.generate_random()),
@@ -146,7 +161,7 @@ Task<Status> delete_unkept_call(NodeContext& context, IndexClient& index, pb::Ma
                             .value = manifest.id(),
                             .expires_at = context.clock.get_time() + context.retention};
   Status status = to_unavailable(co_await index.put_entry(intent));
-  if (status.ok()) status = co_await check_call_is_unkept(index, manifest.id());
+  if (status.ok()) status = co_await check_call_is_unkept(index, holds, manifest.id());
   // The intent then stays, because the tombstones of a failed deletion can be on one replica.
   if (status.ok()) co_return to_unavailable(co_await index.delete_call(std::move(manifest), deadline));
   (co_await withdraw_intent(index, intent)).IgnoreError();
@@ -179,7 +194,7 @@ Task<StatusOr<SearchPage>> find_kept_calls(IndexClient& index, std::string page_
 
 Task<Status> release_kept_call(NodeContext& context, IndexClient& index, pb::Manifest manifest,
                                pb::KeepRecord::Reason reason) {
-  CO_RETURN_IF_ERROR(co_await write_change_marker(context.loop, index, kReleaseMarkerName, 1));
+  const Timestamp start = context.clock.get_time();
   CO_RETURN_IF_ERROR(co_await schedule_expiry(context, index, manifest, kReleaseTimeout));
   std::vector<pb::Record> records;
   for (const pb::ManifestLeg& leg : manifest.legs()) {
@@ -189,41 +204,60 @@ Task<Status> release_kept_call(NodeContext& context, IndexClient& index, pb::Man
     release.set_version(manifest.keep_state().version() + 1);
     release.set_is_release(true);
   }
-  co_return co_await index.add_records(std::move(records));
+  Status status = co_await index.add_records(std::move(records));
+  // The entry can have been processed while the call was still kept.
+  if (context.clock.get_time() - start > kReleaseTimeout - kMaxReplicaClockLag)
+    status.Update(co_await schedule_expiry(context, index, manifest, kReleaseTimeout));
+  co_return status;
 }
 
 Task<Status> ReleasedCallExpiry::delete_expired_calls() {
-  CO_ASSIGN_OR_RETURN(const Timestamp change_time, co_await read_change_marker(index_, kReleaseMarkerName));
-  if (change_time == 0) co_return absl::OkStatus();
   const Timestamp now = context_.clock.get_time();
-  if (now >= reset_time_ + kHour) {
-    reset_time_ = now;
-    cursor_.clear();
-  }
-  while (true) {
+  const Duration retention = context_.retention;
+  // Only such a pass reads the entries that are not due.
+  const bool is_full = now >= reset_time_ + kHour || retention != retention_;
+  const std::string end_key = make_due_prefix(now);
+  if (is_full) cursor_.clear();
+  Status result;
+  for (std::string start_after = cursor_; is_full || start_after < end_key;) {
     CO_ASSIGN_OR_RETURN(const auto entries,
-                        co_await index_.scan_entries(kReleasePrefix, cursor_, kIntentPageSize));
+                        co_await index_.scan_entries(kReleasedCallKeyPrefix, start_after, kIntentPageSize));
+    if (entries.empty()) break;
     std::vector<Task<Status>> tasks;
+    std::string last_due_key = cursor_;
     for (const CatalogEntry& entry : entries) {
-      if (entry.key < make_release_key(now, "")) tasks.push_back(process_entry(entry));
+      const bool is_due = entry.key < end_key;
+      if (is_due) last_due_key = entry.key;
+      if (is_due || (is_full && !entry.key.ends_with(make_retention_suffix(retention))))
+        tasks.push_back(process_entry(entry, is_due));
     }
-    if (tasks.empty()) co_return absl::OkStatus();
     const std::vector<Status> statuses = co_await wait_for_all(context_.loop, std::move(tasks));
-    for (const Status& status : statuses) CO_RETURN_IF_ERROR(status);
-    cursor_ = entries[statuses.size() - 1].key;
+    // One call that fails must not hold up the others.
+    for (const Status& status : statuses) result.Update(status);
+    if (result.ok()) cursor_ = last_due_key;
+    start_after = entries.back().key;
   }
+  CO_RETURN_IF_ERROR(result);
+  if (is_full) reset_time_ = now;
+  retention_ = retention;
+  co_return absl::OkStatus();
 }
 
-Task<Status> ReleasedCallExpiry::process_entry(CatalogEntry entry) {
+Task<Status> ReleasedCallExpiry::process_entry(CatalogEntry entry, bool is_due) {
   CO_ASSIGN_OR_RETURN(const std::vector<pb::Manifest> calls, co_await index_.find_calls(entry.value));
   for (const pb::Manifest& call : calls) {
+    // Before the entry is due, its release can be in progress.
+    if (call.is_kept() && !is_due) co_return absl::OkStatus();
     if (call.is_kept()) continue;
-    // The retention can have been raised.
+    // The retention can have changed.
     const bool is_expired =
         call.state() == pb::Manifest::SEALED && call.end() < context_.get_retention_horizon();
-    const Status status = co_await (is_expired ? delete_unkept_call(context_, index_, call)
-                                               : schedule_expiry(context_, index_, call, kMinute));
-    if (!absl::IsFailedPrecondition(status)) CO_RETURN_IF_ERROR(status);
+    Status status;
+    if (is_expired) status = co_await delete_unkept_call(context_, index_, holds_, call);
+    // A hold can be released before it has kept the call.
+    if (!is_expired || absl::IsFailedPrecondition(status))
+      status = co_await schedule_expiry(context_, index_, call, kMinute);
+    CO_RETURN_IF_ERROR(status);
   }
   co_return co_await index_.put_entry(
       {.key = entry.key, .version = 2, .expires_at = context_.clock.get_time()});
