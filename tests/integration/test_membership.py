@@ -3,13 +3,14 @@
 import contextlib
 import json
 import os
+import re
 import shutil
 import struct
 
 import pytest
 from voice_stack.hosts import create_host
 
-from tools.harness.processes import CALLCAP, run_command, wait_until
+from tools.harness.processes import CALLCAP, REPOSITORY_ROOT, run_command, wait_until
 
 pytestmark = pytest.mark.live
 
@@ -231,6 +232,32 @@ def test_node_that_no_peer_trusts_is_not_ready(machines, tmp_path):
     machines.start_node("relay")
     wait_until(lambda: machines.get_readiness("relay") != "000", "relay serves its API")
     assert machines.get_readiness("relay") == "503"
+
+
+def test_nodes_reach_etcd_after_the_manuals_ca_replacement(machines, tmp_path):
+    manual = (REPOSITORY_ROOT / "docs/operator/maintenance.md").read_text()
+    instructions = re.findall(r"(?m)^\d\. (.*)", manual.split("For a new CA")[1])
+    old, new = machines.credentials, shutil.copytree(machines.credentials, tmp_path / "new")
+    (new / "ca.pem").unlink()
+    run_command(CALLCAP, "init", new)
+    old_certificate, new_certificate = (old / "ca.pem").read_text(), (new / "ca.pem").read_text()
+    passes = [(old, old_certificate + new_certificate), (new, new_certificate + old_certificate),
+              (new, new_certificate)]
+    for instruction, (machines.credentials, trusted_certificates) in zip(instructions, passes, strict=True):
+        (machines.credentials / "ca.pem").write_text(trusted_certificates)
+        for machine in "etcd", *INDEX_NODES:
+            machines.issue_certificate(machine)
+        if re.search("restart .*each etcd member", instruction):
+            machines.stop_process("etcd")
+            machines.start_etcd()
+        for machine in INDEX_NODES if re.search("restart .*each node", instruction) else []:
+            machines.stop_process(machine)
+            machines.start_ready_node(machine, roles="index,store")
+        wait_until(lambda: machines.send_request("index1", f"{ETCD_URL}/health") == "200",
+                   "etcd accepts the certificate of index1", 30)
+    machines.issue_certificate("relay")
+    machines.start_ready_node("relay")
+    wait_until(lambda: not machines.list_alerts("etcd_unreachable"), "all nodes reach etcd")
 
 
 def test_former_sniffer_has_no_lag(machines):

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/index/call_record_fixture.h"
 
 namespace callcap {
@@ -125,6 +127,23 @@ TEST_F(CallStatisticsTest, RevisedAndDeletedCallsCountOnceBeforeAndAfterTheyAreR
   EXPECT_EQ(count_caller_attempts(), 20);
   EXPECT_THAT(list_keys("index1", make_series_prefix(get_shard(legs[0].get_id().call_id_hash), 'D')),
               testing::Not(IsEmpty()));
+}
+
+TEST_F(CallStatisticsTest, KnownIssueReplicaThatMissedADeletionIsPreferred) {
+  start_with_edge();
+  publish_failovers("call", 1);
+  cluster->run_for(kMinute);
+  ASSERT_EQ(count_caller_attempts(), 1);
+  cluster->set_node_isolated("index3", true);
+  ASSERT_TRUE(run_task(get_client().delete_call(find_call("call0"))).ok());
+  cluster->run_for(10 * kSecond);
+  ASSERT_EQ(count_caller_attempts(), 0);
+  cluster->set_link_blocked("client", "index3", false);
+  cluster->set_link_blocked("index3", "client", false);
+  cluster->set_link_blocked("client", "index2", true);
+  cluster->run_for(kSecond);
+  const int64_t attempt_count = count_caller_attempts();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(attempt_count, 0), "attempt_count");
 }
 
 TEST_F(CallStatisticsTest, ShedCallsAreCountedApart) {
