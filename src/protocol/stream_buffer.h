@@ -31,6 +31,10 @@ class TcpBuffer {
  public:
   // `bytes` may overlap buffered bytes, but not consumed ones.
   void add_bytes(int64_t position, std::string_view bytes, std::vector<StreamRegion>& regions);
+  // Moves the buffered bytes after `position` back by `count`, because that many positions have no bytes.
+  void remove_positions(int64_t position, int64_t count);
+  // Returns the position of the first buffered byte, or INT64_MAX.
+  int64_t get_first_position() const { return runs_.empty() ? INT64_MAX : runs_.begin()->first; }
   // Consumes everything that starts before `position`, complete or not.
   void flush_before(int64_t position, std::vector<StreamRegion>& regions);
 

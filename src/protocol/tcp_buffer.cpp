@@ -42,6 +42,18 @@ void TcpBuffer::add_bytes(int64_t position, std::string_view bytes, std::vector<
   scan_run(start, run, start, regions);
 }
 
+void TcpBuffer::remove_positions(int64_t position, int64_t count) {
+  if (last_region_end_ > position) last_region_end_ -= count;
+  std::map<int64_t, Run> moved_runs;
+  for (auto next = runs_.upper_bound(position); next != runs_.end();) {
+    auto entry = runs_.extract(next++);
+    entry.key() -= count;
+    for (int64_t& start : entry.mapped().segment_starts) start -= count;
+    moved_runs.insert(std::move(entry));
+  }
+  runs_.merge(moved_runs);
+}
+
 void TcpBuffer::flush_before(int64_t position, std::vector<StreamRegion>& regions) {
   while (!runs_.empty() && runs_.begin()->first < position) {
     const auto entry = runs_.extract(runs_.begin());

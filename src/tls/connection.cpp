@@ -136,24 +136,30 @@ void Connection::add_record(size_t sender, Record record, ConnectionContext& con
 }
 
 Outcome Connection::decrypt_record(size_t sender, const Record& record, bool may_be_handshake,
-                                   ConnectionContext& context) {
+                                   ConnectionContext& context, bool is_retry) {
   Flow& flow = flows_[sender];
+  // The waiting records are in the order of their arrival.
+  const int64_t complete_position = is_retry ? INT64_MIN : flow.reassembler.get_base_position();
   const RecordDecryptor::Result result = flow.decryptor.decrypt_record(
-      record, session_, {sender == client_index_, may_be_handshake, flow.reassembler.has_hole()},
-      context.search);
+      record, session_, {sender == client_index_, may_be_handshake, complete_position}, context.search);
   if (result.outcome != Outcome::kDecrypted) return result.outcome;
   flow.handshake_record_count = 0;
   if (result.content_type == kHandshake) read_hello(sender, result.content);
-  if (result.content_type != kApplicationData || result.content.empty()) return result.outcome;
-  if (is_compressed_websocket_frame(as_text(result.content)))
+  const std::string_view data = result.content_type == kApplicationData ? as_text(result.content) : "";
+  // A late record without data can be between two parts of a message.
+  if (data.empty() && result.removed_position_count == 0) return result.outcome;
+  if (is_compressed_websocket_frame(data))
     report_failure(Cause::kUnsupported, {context.now, context.now + 1}, context);
+  if (result.removed_position_count != 0)
+    flow.plaintext.remove_positions(result.position, result.removed_position_count);
   if (flow.plaintext_size == 0) flow.plaintext_time = context.now;
-  flow.plaintext_size += std::ssize(result.content);
+  flow.plaintext_size += std::ssize(data);
+  const int64_t first_position = flow.plaintext.get_first_position();
   std::vector<StreamRegion> regions;
-  flow.plaintext.add_bytes(result.position, as_text(result.content), regions);
-  const bool has_progress = !regions.empty();
+  flow.plaintext.add_bytes(result.position, data, regions);
   emit_messages(sender, record.position, std::move(regions), context);
-  if (has_progress) flow.plaintext_time = context.now;
+  // A later message does not extend the timeout of the bytes before it.
+  if (flow.plaintext.get_first_position() > first_position) flow.plaintext_time = context.now;
   return result.outcome;
 }
 
@@ -161,7 +167,8 @@ void Connection::retry_waiting_records(size_t sender, ConnectionContext& context
   Flow& flow = flows_[sender];
   auto waiting = flow.waiting_records.begin();
   for (; waiting != flow.waiting_records.end(); ++waiting) {
-    const Outcome outcome = decrypt_record(sender, waiting->record, waiting->may_be_handshake, context);
+    const Outcome outcome =
+        decrypt_record(sender, waiting->record, waiting->may_be_handshake, context, /*is_retry=*/true);
     if (outcome == Outcome::kNoKey && context.now < waiting->time + kKeyTimeout) break;
     if (outcome == Outcome::kDecrypted)
       report_failure(Cause::kLateKey, {waiting->time, context.now + 1}, context);
@@ -223,9 +230,11 @@ void Connection::advance_time(bool is_final, ConnectionContext& context) {
     if (flow.plaintext_size > 0 &&
         (is_final || loss || context.now >= flow.plaintext_time + kMessageTimeout)) {
       std::vector<StreamRegion> regions;
-      flow.plaintext.flush_before(INT64_MAX, regions);
+      // On a busy connection, the later bytes can be a message that is still arriving.
+      const int64_t first_position = std::min(flow.plaintext.get_first_position(), INT64_MAX - 1);
+      flow.plaintext.flush_before(is_final || loss ? INT64_MAX : first_position + 1, regions);
       emit_messages(sender, 0, std::move(regions), context);
-      flow.plaintext_size = 0;
+      if (flow.plaintext.get_first_position() == INT64_MAX) flow.plaintext_size = 0;
     }
     if (is_final) {
       flow.waiting_records = {};

@@ -67,7 +67,7 @@ class Connection {
     RecordDecryptor decryptor;
     TcpBuffer plaintext;
     int64_t plaintext_size = 0;    // Of the bytes in `plaintext`.
-    Timestamp plaintext_time = 0;  // Since when they wait for the end of a message.
+    Timestamp plaintext_time = 0;  // Since when the first of them waits for the end of a message.
     int64_t output_end = 0;        // The TCP sequence number after the latest derived packet.
     Direction direction = Direction::kUnknown;
     uint8_t handshake_record_count = 0;  // The next encrypted records that can be of a TLS 1.3 handshake.
@@ -89,7 +89,7 @@ class Connection {
   bool count_handshake_record(size_t sender, const Record& record);
   bool has_unsupported_suite(const KeyStore& keys) const;
   RecordDecryptor::Result::Outcome decrypt_record(size_t sender, const Record& record, bool may_be_handshake,
-                                                  ConnectionContext& context);
+                                                  ConnectionContext& context, bool is_retry = false);
   void retry_waiting_records(size_t sender, ConnectionContext& context);
   // `position` is that of the record that completed `regions`.
   void emit_messages(size_t sender, int64_t position, std::vector<StreamRegion> regions,

@@ -57,7 +57,7 @@ RecordDecryptor::Result RecordDecryptor::decrypt_record(const Record& record, co
               : std::nullopt;
     if (!type) return false;
     result.content_type = *type;
-    accept_record(record, *match, context.follows_hole, result);
+    accept_record(record, *match, context.complete_position, result);
     return true;
   };
   // In TLS 1.2, the first record with a key is the Finished message.
@@ -109,7 +109,8 @@ std::optional<RecordDecryptor::Match> RecordDecryptor::match_session_key(const R
   }
 }
 
-void RecordDecryptor::accept_record(const Record& record, Match match, bool follows_hole, Result& result) {
+void RecordDecryptor::accept_record(const Record& record, Match match, int64_t complete_position,
+                                    Result& result) {
   const auto overhead = static_cast<int64_t>(match.key.get_overhead());
   const auto start_key = [&] {
     position_offset_ -= overhead * static_cast<int64_t>(std::exchange(next_sequence_number_, 0));
@@ -121,14 +122,24 @@ void RecordDecryptor::accept_record(const Record& record, Match match, bool foll
   result.outcome = Outcome::kDecrypted;
   result.position =
       position_offset_ + record.position - overhead * static_cast<int64_t>(match.sequence_number);
+  for (auto later = padding_sizes_.upper_bound(record.position); later != padding_sizes_.end(); ++later)
+    result.position += later->second;
+  // Padding and other content take no positions.
+  const int64_t data_size = result.content_type == kApplicationData ? std::ssize(result.content) : 0;
+  const int64_t padding_size = std::ssize(record.bytes) - overhead - data_size;
+  position_offset_ -= padding_size;
+  padding_sizes_.erase(padding_sizes_.begin(),
+                       padding_sizes_.lower_bound(std::min(complete_position, record.position)));
+  if (padding_size != 0 && record.position >= complete_position)
+    padding_sizes_[record.position] = padding_size;
   search_pass_ = 0;
-  if (!is_newest) return;
+  if (!is_newest) {
+    result.removed_position_count = padding_size;
+    return;
+  }
 
   next_sequence_number_ = match.sequence_number + 1;
   end_position_ = record.position + std::ssize(record.bytes);
-  // Padding and other content take no positions, unless that would move a record that is still to come.
-  const int64_t data_size = result.content_type == kApplicationData ? std::ssize(result.content) : 0;
-  if (!follows_hole) position_offset_ -= std::ssize(record.bytes) - overhead - data_size;
   key_ = std::move(match.key);
   if (key_->is_tls13() && result.content_type == kHandshake && result.content.size() == 5 &&
       result.content[0] == kKeyUpdate) {

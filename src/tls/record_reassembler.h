@@ -35,6 +35,8 @@ class RecordReassembler {
   bool is_incomplete() const { return is_started_ && (sent_end_ > base_ + 1 || !loss_.range.is_empty()); }
   // True if a later record can start before one that was returned.
   bool has_hole() const { return !consumed_.empty(); }
+  // Each later record starts at this position or after it.
+  int64_t get_base_position() const { return base_; }
   size_t get_buffered_size() const;
 
   void serialize(auto& archive) {

@@ -185,6 +185,61 @@ TEST_P(SuiteTest, ReorderedAndRepeatedSegmentsLoseNothing) {
   EXPECT_THAT(list_causes(), IsEmpty());
 }
 
+TEST_P(SuiteTest, JoinsThePaddedRecordsOfMessagesInAnyOrder) {
+  session_.connect();
+  SSL_set_block_padding(session_.get_ssl(kClient), 64);
+  send_messages(2);
+  std::mt19937 random(3);
+  for (int round = 0; round < 50; ++round) {
+    const size_t start = session_.segments.size();
+    std::string text;
+    for (int index = 0; index < 3; ++index) text += sent_.emplace_back(make_message(sent_.size(), 300));
+    for (size_t offset = 0, size = 0; offset < text.size(); offset += size)
+      session_.send_text(kClient, text.substr(offset, size = 100 + random() % 200));
+    const std::span<Segment> segments = std::span(session_.segments).subspan(start);
+    std::ranges::shuffle(segments, random);
+    for (Segment& segment : segments) segment.time = session_.time;
+  }
+  decrypt_session();
+  EXPECT_THAT(messages_.texts, testing::UnorderedElementsAreArray(sent_));
+  EXPECT_THAT(list_causes(), IsEmpty());
+}
+
+TEST_P(SuiteTest, LateKeyJoinsReorderedRecords) {
+  session_.connect();
+  SSL_set_block_padding(session_.get_ssl(kClient), 64);
+  send_messages(2);
+  const size_t start = session_.segments.size();
+  const std::string& text = sent_.emplace_back(make_message(2, 300));
+  session_.send_text(kClient, text.substr(0, 200));
+  const size_t middle = session_.segments.size();
+  session_.send_text(kClient, text.substr(200));
+  std::rotate(session_.segments.begin() + start, session_.segments.begin() + middle, session_.segments.end());
+  for (Segment& segment : std::span(session_.segments).subspan(start)) segment.time = session_.time;
+  add_segments(session_.segments);
+  decrypt_session();
+  EXPECT_THAT(messages_.texts, testing::UnorderedElementsAreArray(sent_));
+}
+
+TEST_P(SuiteTest, LaterMessagesDoNotDelayTheFailureOfAnIncompleteOne) {
+  session_.connect();
+  send_messages(2);
+  const std::string text = make_message(9, 300);
+  session_.send_text(kClient, text.substr(0, text.size() - 100));
+  const Timestamp time = session_.time - kMillisecond;
+  session_.time += kSecond;
+  session_.send_text(kClient, text.substr(text.size() - 100));
+  session_.segments.end()[-2].payload.back() ^= 1;
+  for (int index = 0; index < 12; ++index) {
+    session_.time += kSecond;
+    send_messages(2);
+  }
+  decryptor_.add_keys(session_.key_log);
+  add_segments(session_.segments);
+  EXPECT_TRUE(has_failure_at(time));
+  EXPECT_THAT(messages_.texts, testing::IsSupersetOf(sent_));
+}
+
 TEST_P(SuiteTest, LostLastMessageIsShownByItsAcknowledgement) {
   session_.connect();
   send_messages(2);
