@@ -16,6 +16,8 @@
 #include "index/withheld_eraser.h"
 #include "manifest/withheld_packets.h"
 #include "records/conversions.h"
+#include "records/gap_reason.h"
+#include "records/undecrypted_tls.h"
 
 namespace callcap {
 namespace {
@@ -31,6 +33,17 @@ std::optional<CatalogEntry> parse_catalog_entry(const std::string& key, const Me
   return CatalogEntry{key.substr(1), value.version(), value.value(), value.expires_at()};
 }
 
+RangeSet find_undecrypted_times(const CoverageHistory& history) {
+  std::vector<TimeRange> ranges;
+  for (const pb::Coverage& entry : history.entries) {
+    for (const pb::Loss& loss : entry.losses()) {
+      if (loss.reason() == kUndecryptedTlsReason)
+        ranges.push_back({loss.range().start() - kMaxUndecryptedRecordAge, loss.range().end()});
+    }
+  }
+  return RangeSet::from_ranges(std::move(ranges));
+}
+
 NodeCoverage summarize_coverage(const CoverageTable& table, const std::string& node,
                                 Timestamp retention_start) {
   const CallCoverage coverage(table, node, kMaxTimestamp, kAllShards);
@@ -42,6 +55,10 @@ NodeCoverage summarize_coverage(const CoverageTable& table, const std::string& n
   const Timestamp start =
       std::max(retention_start, coverage.get_expected_range(table.at(node).membership).start);
   summary.outages = coverage.find_gaps(RangeSet({start, summary.covered_until}));
+  append_gaps(summary.outages, node,
+              find_undecrypted_times(table.at(node)).get_intersection({start, kMaxTimestamp}),
+              get_gap_reason_name(GapReason::kEncrypted),
+              node + " could not decrypt TLS records, which may have held whole calls");
   std::ranges::sort(summary.outages, std::greater(),
                     [](const pb::ManifestGap& gap) { return gap.range().start(); });
   return summary;

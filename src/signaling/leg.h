@@ -415,6 +415,15 @@ struct FirstMessage {
   }
 };
 
+// Two hosts that can exchange messages of a leg, in either direction. See dialog_route.h.
+struct RouteHop {
+  HostId source_host = 0;
+  HostId destination_host = 0;
+  Timestamp start = 0;  // Since when this node knows that.
+
+  void serialize(auto& archive) { archive(source_host, destination_host, start); }
+};
+
 // The entries of a leg in the indexes and queues of LegTable.
 struct LegTableEntries {
   std::vector<uint64_t> link_keys;
@@ -565,7 +574,16 @@ struct Leg : LegParties,
   bool has_accepted_request = false;  // As in pb::LegRecord.
   absl::InlinedVector<uint32_t, 4> callee_tag_hashes;
   absl::InlinedVector<uint64_t, 4> transaction_keys;
+  // Maintained by dialog_route.h.
+  std::vector<RouteHop> route_hops;  // Other than those of its attempts.
+  uint32_t sent_route_count = 0;     // Of the Record-Route values in the latest request that this node sent.
 
+  // Calls `visit` with a RouteHop for each attempt, and with each of `route_hops`.
+  void visit_hops(const auto& visit) const {
+    for (const Attempt& attempt : get_attempts())
+      visit(RouteHop{attempt.source_host, attempt.destination_host, attempt.start});
+    for (const RouteHop& hop : route_hops) visit(hop);
+  }
   bool is_active() const {
     return has_sip ? get_end() == 0 : !local_bindings.empty() || !get_negotiations().empty();
   }
@@ -589,7 +607,7 @@ struct Leg : LegParties,
             first_tag_hash, has_accepted_request, subscription_end, is_off_route, route_node, route_hop,
             caller_node, copy_evidence, received_route_hash, has_missed_invite, first_message,
             callee_tag_hashes, transaction_keys, is_started_by_offer, may_include_other_call,
-            static_cast<LegRecording&>(*this));
+            static_cast<LegRecording&>(*this), route_hops, sent_route_count);
   }
 };
 

@@ -25,8 +25,7 @@ LegOutline::LegOutline(const Leg& leg)
       has_selectors(!leg.selection.selectors.empty()),
       has_unpublished_change(leg.unpublished_change_time != 0),
       is_publication_scheduled(leg.publication_deadline != 0) {
-  for (const Attempt& attempt : leg.get_attempts())
-    last_attempt_start = std::max(last_attempt_start, attempt.start);
+  leg.visit_hops([&](const RouteHop& hop) { last_hop_start = std::max(last_hop_start, hop.start); });
 }
 
 uint16_t EndpointFilter::make_key(const IpAddress& address) {
@@ -47,10 +46,10 @@ PackedLeg::PackedLeg(const Leg& leg) : outline_(leg), media_nodes_(list_media_no
   const auto add_addresses = [&](const auto&... addresses) {
     (add_unique(endpoint_keys_, EndpointFilter::make_key(addresses)), ...);
   };
-  for (const Attempt& attempt : leg.get_attempts()) {
-    add_unique(hops_, std::pair(attempt.source_host, attempt.destination_host));
+  leg.visit_hops(
+      [&](const RouteHop& hop) { add_unique(hops_, std::pair(hop.source_host, hop.destination_host)); });
+  for (const Attempt& attempt : leg.get_attempts())
     add_addresses(attempt.source.address, attempt.destination.address);
-  }
   for (const IpAddress& address : leg.sip_addresses) add_addresses(address);
   for (const auto& bindings : {std::span(leg.derived_bindings), std::span(leg.ended_bindings)}) {
     for (const DerivedBinding& derived : bindings) {

@@ -16,7 +16,7 @@ struct LegOutline {
   Timestamp call_start;
   Timestamp end;
   Timestamp setup_end;
-  Timestamp last_attempt_start = 0;
+  Timestamp last_hop_start = 0;
   Timestamp timer;
   bool has_sip;
   bool is_admitted;
@@ -60,7 +60,7 @@ class PackedLeg {
   ByteView get_bytes() const { return bytes_; }
   const LegOutline& get_outline() const { return outline_; }
   const MediaNodeIds& get_media_nodes() const { return media_nodes_; }
-  // True if `predicate(source_host, destination_host)` holds for an attempt.
+  // True if `predicate(source_host, destination_host)` holds for a hop of Leg::visit_hops.
   bool has_hop(const auto& predicate) const {
     return std::ranges::any_of(hops_, [&](const auto& hop) { return predicate(hop.first, hop.second); });
   }

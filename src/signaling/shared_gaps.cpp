@@ -62,11 +62,10 @@ void SharedGaps::publish_gaps(Timestamp time) {
     publish_range(make_call_id_key(leg.id.call_id_hash), GapReason::kAmbiguous,
                   "a message without tags matches several calls with one Call-ID");
     report_possible_attempt(state_, leg, missing_copy_range_);
-    for (const Attempt& attempt : leg.get_attempts()) {
+    leg.visit_hops([&](const RouteHop& hop) {
       for (const HopGap& gap : kHopGaps)
-        publish_range(make_key(gap.cause, attempt.source_host, attempt.destination_host), gap.reason,
-                      gap.message);
-    }
+        publish_range(make_key(gap.cause, hop.source_host, hop.destination_host), gap.reason, gap.message);
+    });
   });
   ranges_.clear();
   missing_copy_range_ = {};

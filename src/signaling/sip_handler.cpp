@@ -6,6 +6,7 @@
 #include "signaling/bindings.h"
 #include "signaling/call_identity.h"
 #include "signaling/control_session.h"
+#include "signaling/dialog_route.h"
 #include "signaling/dialog_tags.h"
 #include "signaling/dialogs.h"
 #include "signaling/encrypted_dialog.h"
@@ -143,13 +144,6 @@ void detect_missed_invite(TrackerState& state, Leg& leg, const SipEvent& event) 
     return;
   leg.has_missed_invite = true;
   state.mark_changed(leg);
-}
-
-bool is_encrypted_contact(std::string_view contact) {
-  const std::string_view uri = get_sip_uri(contact);
-  const std::string_view transport = find_sip_parameter(uri, "transport");
-  return text::starts_with_ignoring_case(uri, "sips:") || text::equals_ignoring_case(transport, "tls") ||
-         text::starts_with_ignoring_case(transport, "ws");
 }
 
 // The Contact of a 3xx or 485 response names another target, and not the response's origin.
@@ -421,6 +415,7 @@ void apply_message(TrackerState& state, const DialogMatch& match, const SipMessa
   }
   const size_t negotiation_count = leg.get_negotiations().size();
   update_dialogs(state, leg, event);
+  update_route_hops(state, leg, event);
   const bool has_ended_inherited_media = end_replaced_media(leg, event);
   link_by_dialog(state, leg, event);
   if (leg.admission != Admission::kShed) detect_hidden_caller(state, leg, event);

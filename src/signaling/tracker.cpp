@@ -216,6 +216,7 @@ class Tracker::Implementation : public SignalingSink {
     const Hop hop = state_.resolve_hop(packet.source, packet.destination, direction);
     state_.unreadable.add_message(protocol, hop.source.node, hop.destination.node, hop.destination.host,
                                   state_.now);
+    if (protocol == UnreadableProtocol::kSipOverTls) decryption_gaps_.add_unread_record();
     if (protocol == UnreadableProtocol::kCompressedWebSocket && !state_.unreadable.has_hep_copies(state_.now))
       shared_gaps_.add_hop_gap(SharedGaps::Cause::kCompression,
                                {packet.source.address, packet.destination.address},

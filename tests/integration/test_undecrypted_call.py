@@ -31,7 +31,6 @@ def list_frames(directory):
             for _, frame in encoder.build_frames((CALLER, GATEWAY), *message)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 def test_not_found_names_a_connection_that_was_not_decrypted(tmp_path):
     (tmp_path / "no-keys").touch()
     gateway = {"name": "gw1", "interfaces": [{"name": "core", "addresses": [GATEWAY[0]]}],
