@@ -7,6 +7,7 @@
 #include "store/chunk_copies.h"
 #include "store/entry_rebuilder.h"
 #include "store/keep_markers.h"
+#include "store/object_readers.h"
 #include "store/retention_tiers.h"
 #include "store/schedule.h"
 #include "store/segment_catalog.h"
@@ -112,7 +113,11 @@ Task<> remove_expired_chunks(NodeContext& context, Catalog& catalog, ChunkStore&
 Task<bool> is_orphan(NodeContext& context, const pb::Segment& segment, ChunkStore& chunks,
                      SharedChunk chunk) {
   const ChunkId id = chunk->name.id;
-  if (is_segment_migrated(segment)) co_return true;
+  // The object is the only other copy.
+  if (is_segment_migrated(segment)) {
+    if ((co_await probe_object(context, segment)).ok()) co_return true;
+    co_return (co_await check_object_readers(context, segment, 1)).ok();
+  }
   if (id.index >= get_chunk_count(segment)) co_return false;
   if (is_segment_empty(segment)) co_return true;
   if (segment.holders(id.index) == context.name || has_copy(segment, id.index, context.name)) co_return false;
@@ -124,13 +129,21 @@ Task<bool> is_orphan(NodeContext& context, const pb::Segment& segment, ChunkStor
   pb::CheckChunksRequest::Query& query = *request.add_queries();
   *query.mutable_chunk() = to_proto(id);
   query.set_needs_final_size(true);
+  query.set_needs_file(true);
   const StatusOr<pb::CheckChunksResponse> response =
       co_await context.peers.call_rpc(segment.holders(id.index), kCheckChunks, request, kCheckTimeout);
   if (!response.ok() || response->states_size() != 1) co_return false;
   // Every piece but the last was acknowledged, whatever size the catalog has.
   const pb::ChunkState& replacement = response->states(0);
-  co_return replacement.exists() && replacement.is_exact() &&
-      replacement.valid_size() >= std::max(segment.chunk_size(), chunk->valid.last_piece_offset);
+  const pb::ChunkFile& file = replacement.file();
+  if (!replacement.has_file() || !replacement.is_exact() ||
+      std::min(replacement.valid_size(), file.size()) <
+          std::max(segment.chunk_size(), chunk->valid.last_piece_offset))
+    co_return false;
+  // A link or a shared mount can give two nodes one file.
+  const StatusOr<ChunkStore::FileState> local = co_await chunks.read_file_state(id);
+  if (!local.ok()) co_return absl::IsNotFound(local.status());
+  co_return !local->identity.may_be_same_file({file.device(), file.inode(), file.change_time_ns()});
 }
 
 Task<> remove_orphan_chunks(NodeContext& context, Catalog& catalog, ChunkStore& chunks) {
