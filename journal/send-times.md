@@ -53,3 +53,6 @@ With one foreign packet added to their results, all seven cases below fail.
 
 [The fifth review](fifth-test-review.md) asked for an exact call after two dead media nodes return. That expectation was wrong for dead sniffers: all 124 packets stay in a gap, since either node may have been the only witness
 of the port's next call. It holds for nodes that were cut off, which `StreamThatStartsAfterItsCallIsAddedOnceTheMediaNodesReturn` asserts.
+
+That review also found that `DamagedChunkGivesDataLossAndNeverOtherValues` spares a chunk's header, which is outside its digest. No reader uses the header's values any more.
+`DamagedHeaderGivesDataLossOrTheSameRow` flips each of its bits, and checks both the values and the last time of a copied row.

@@ -158,5 +158,24 @@ TEST(ChunkTest, DamagedChunkGivesDataLossAndNeverOtherValues) {
   }
 }
 
+// The digest does not cover the header, so nothing that a reader returns may depend on the header's values.
+TEST(ChunkTest, DamagedHeaderGivesDataLossOrTheSameRow) {
+  constexpr size_t kHeaderBitCount = 6 * 8;
+  const SampleChunk sample = read_sample_chunks().at(0);
+  for (size_t bit = 0; bit < kHeaderBitCount; ++bit) {
+    SCOPED_TRACE(bit);
+    pb::RowDigest chunk = make_row_digest(get_chunk_row_key(sample.key), sample.values);
+    chunk.set_chunk(sample.chunk);
+    (*chunk.mutable_chunk())[bit / 8] ^= 1 << bit % 8;
+    std::string values;
+    const Status status = decompress_chunk(sample.key, chunk.chunk(), values);
+    EXPECT_TRUE(status.ok() ? values == sample.values : absl::IsDataLoss(status));
+    const auto rows = prepare_copied_rows(std::array{&std::as_const(chunk)});
+    ASSERT_EQ(rows.size(), status.ok());
+    if (rows.empty()) continue;
+    EXPECT_EQ(rows[0].chunks.at(0).last_time / kMinute, summarize_leg_row(sample.values).last_time / kMinute);
+  }
+}
+
 }  // namespace
 }  // namespace callcap
