@@ -57,7 +57,9 @@ TEST_P(EarlySealTimeTest, WaitingLookupGetsTheRevisionThatTheFinalSealConfirms) 
   EXPECT_TRUE(early.is_early());
   EXPECT_EQ(early.packet_count(), 5u);
   EXPECT_EQ(early.gaps_size(), 0);
-  EXPECT_EQ(early.complete_until(), early.end() + 100 * kMillisecond + 2 * kSecond);
+  // The node can adjust its clock between two packets.
+  EXPECT_LT(std::abs(early.complete_until() - (early.end() + 100 * kMillisecond + 2 * kSecond)),
+            kMillisecond);
 
   const pb::Manifest last = find_final_revision();
   expect_complete_call("call");
@@ -101,7 +103,8 @@ TEST_F(EarlySealTest, PacketInTheSilencePostponesTheSeal) {
   repeat_bye_response(end + 1900 * kMillisecond);
   const pb::Manifest early = poll_early_revision(end + 10 * kSecond);
   EXPECT_EQ(early.packet_count(), 6u);
-  EXPECT_EQ(early.complete_until(), early.end() + 4 * kSecond);
+  // The node can adjust its clock between two packets.
+  EXPECT_LT(std::abs(early.complete_until() - (early.end() + 4 * kSecond)), kMillisecond);
 }
 
 TEST_F(EarlySealTest, ByeWithoutAResponseIsNoCleanEnd) {
