@@ -52,7 +52,7 @@ class BridgeSearch {
  public:
   BridgeSearch(const EngineState& state, const CopyDetector& copies) : state_(state), copies_(copies) {}
 
-  std::vector<MediaBridge> find_bridges(bool includes_one_way) {
+  std::vector<MediaBridge> find_bridges() {
     list_streams();
     for (const Stream* output : outputs_) match_output(*output);
     absl::flat_hash_map<Flow, size_t> partner_counts;
@@ -66,7 +66,7 @@ class BridgeSearch {
       if (const std::optional<MediaBridge> bridge = make_bridge(forward, backward->second, has_one_partner))
         bridges.push_back(*bridge);
     }
-    if (includes_one_way) add_one_way_bridges(bridges);
+    add_one_way_bridges(bridges);
     return bridges;
   }
 
@@ -256,9 +256,8 @@ bool is_bridge_search_due(const EngineState& state) {
   return state.now / kTickInterval % interval == 0;
 }
 
-std::vector<MediaBridge> find_media_bridges(const EngineState& state, const CopyDetector& copies,
-                                            bool includes_one_way) {
-  return BridgeSearch(state, copies).find_bridges(includes_one_way);
+std::vector<MediaBridge> find_media_bridges(const EngineState& state, const CopyDetector& copies) {
+  return BridgeSearch(state, copies).find_bridges();
 }
 
 }  // namespace callcap

@@ -11,7 +11,6 @@ namespace callcap {
 // True at every tick on a node with few streams, and less often on a busy one.
 bool is_bridge_search_due(const EngineState& state);
 // Omits the bridges between legs of one call.
-std::vector<MediaBridge> find_media_bridges(const EngineState& state, const CopyDetector& copies,
-                                            bool includes_one_way);
+std::vector<MediaBridge> find_media_bridges(const EngineState& state, const CopyDetector& copies);
 
 }  // namespace callcap

@@ -122,8 +122,7 @@ void EngineCore::claim_addresses() {
 
 void EngineCore::report_media_bridges() {
   if (!tracker_->has_parentless_legs() || !is_bridge_search_due(state_)) return;
-  for (const MediaBridge& bridge : find_media_bridges(state_, recorder_.get_copy_detector(),
-                                                      tracker_->get_selector_filter().has_exclusions))
+  for (const MediaBridge& bridge : find_media_bridges(state_, recorder_.get_copy_detector()))
     tracker_->add_media_bridge(bridge);
   drain_tracker();
 }

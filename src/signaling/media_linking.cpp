@@ -9,8 +9,8 @@
 namespace callcap::signaling {
 namespace {
 
-// The second party of a call hangs up within this time after the first.
-constexpr Duration kMaxHangUpDelay = 10 * kSecond;
+// A deferred link must precede the seal of the leg that ends first.
+constexpr Duration kMaxHangUpDelay = 30 * kSecond;
 
 // True if the host that began `child` has called `parent` too, or can have received it for `child`.
 bool has_common_host(const Leg& parent, const Leg& child) {
@@ -50,9 +50,8 @@ void link_bridged_legs(TrackerState& state, Leg& parent, Leg& child, LinkRule ru
   if (child.ancestry.depth > 0 || parent.ancestry.root == child.id || !has_common_host(parent, child)) return;
   if (!is_bridged_parent(state, child, parent, basis)) return defer_link(state, child, {rule}, {&parent});
   state.link_history.add_unlinking_host(child.get_attempts().front().source_host, state.now);
-  // The nodes on the path of a controller's direct media need the link to attribute it.
-  const bool is_third_party_control = rule == LinkRule::kDirectMedia && !is_incoming_parent(parent, child);
-  if (may_be_operators_leg(parent, child) && !is_third_party_control) {
+  // The nodes on the path of direct media need the link to attribute it.
+  if (rule == LinkRule::kCopiedMedia && may_be_operators_leg(parent, child)) {
     if (child.media_partner == parent.id) child.partner_rule = rule;
     return defer_link(state, child, {rule}, {&parent});
   }
@@ -123,7 +122,10 @@ void link_by_media_bridge(TrackerState& state, const MediaBridge& bridge) {
   Leg* second = state.legs.find_leg(bridge.legs[1]);
   if (!first || !second || !first->is_active() || !second->is_active()) return;
   const auto [parent, child] = order_legs(*first, *second);
-  if (!bridge.is_one_way && bridge.basis != linking::Basis::kUnknown) add_media_partners(parent, child);
+  // A customer that only hears or plays an announcement is a partner too.
+  const bool is_partner = bridge.is_one_way ? has_common_host(parent, child) && may_be_operators_leg(parent, child)
+                                            : bridge.basis != linking::Basis::kUnknown;
+  if (is_partner) add_media_partners(parent, child);
   if (!state.legs.get_link_index().has_key(child, kParentlessKey)) return;
   if (!bridge.is_one_way) link_bridged_legs(state, parent, child, LinkRule::kCopiedMedia, bridge.basis);
   // A link can come later or never, but both legs have the audio already.

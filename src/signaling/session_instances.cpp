@@ -79,9 +79,13 @@ bool repeats_first_offer(const TrackerState& state, const Leg& leg, const RelayM
 // True if this node has opened the session of `leg` for a call whose INVITE it received under another
 // Call-ID, and has deleted it or ended that call.
 bool is_finished_private_session(const TrackerState& state, const Leg& leg) {
-  const Leg* call = leg.has_sip || leg.parents.empty() ? nullptr : state.legs.find_leg(leg.parents[0]);
+  if (leg.has_sip || leg.parents.empty()) return false;
+  const Leg* call = state.legs.find_leg(leg.parents[0]);
   if (call && !call->parents.empty()) call = state.legs.find_leg(call->parents[0]);
-  return call && call->has_sip && !call->is_originated && !call->is_start_missed &&
+  // A failed attempt is removed before the session that it began.
+  if (!call) call = state.legs.find_leg(leg.ancestry.root);
+  if (!call) return !leg.has_relay_session;
+  return call->has_sip && !call->is_originated && !call->is_start_missed &&
          call->id.call_id_hash != leg.id.call_id_hash && (!leg.has_relay_session || !call->is_active());
 }
 

@@ -169,9 +169,10 @@ def test_second_partner_joins_after_a_transfer(tmp_path: Path) -> None:
 
 
 @pytest.mark.parametrize("is_first_incoming", [False, True])
-@pytest.mark.parametrize("ends", [(6, 6.1), (6.1, 6), (9, 6)])
+@pytest.mark.parametrize("ends", [(6, 6.1), (6.1, 6), (9, 6), (31, 6)])
 def test_established_leg_joins_its_only_partner(is_first_incoming: bool, ends: tuple, tmp_path: Path) -> None:
     capture = LabelledCapture()
+    capture.optional_findings = ["no_audio"]  # The first leg has no audio after its partner.
     first = Leg(capture, "a", is_first_incoming, 0, ends[0], **OTHER_NUMBERS)
     send_bridge(first, Leg(capture, "a", False, 1.2, ends[1]), 2.3, 5.9, "rounded")
     capture.assert_dumps(tmp_path)
@@ -199,6 +200,31 @@ def test_operators_leg_is_in_no_dump_of_its_customers(
     capture.write_case(tmp_path, allow_gaps=True)
     assert_dumps_match_labels(tmp_path, tmp_path / "calls",
                               max_missing_packets=dict.fromkeys(capture.call_ids, 0))
+    for manifest in list_manifests(capture, tmp_path / "manifests"):
+        is_incoming_customer = any(capture.call_ids[call] == set(manifest["call_ids"])
+                                   for call in incoming_customers)
+        assert is_incoming_customer or (manifest["gaps"] and manifest["related_calls"])
+
+
+def test_partners_of_an_outgoing_leg_are_related_calls_with_gaps(tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    first = Leg(capture, "a", False, 0, 8)
+    for start, to_number in (0.1, "2001"), (4.1, "2002"):
+        send_bridge(first, Leg(capture, "a", False, start, start + 3.8, to_number=to_number), start + 1.1,
+                    start + 3.7, "transcoded")
+    manifests = list_manifests(capture, tmp_path)
+    assert [len(ids) for ids in list_call_ids(manifests)] == [1, 1, 1]
+    assert all(manifest["gaps"] and manifest["related_calls"] for manifest in manifests)
+
+
+def test_announcement_of_an_earlier_customer_is_not_in_the_dump_of_the_next(tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    operator = Leg(capture, "operator", True, 0, 10, **OTHER_NUMBERS)
+    source = draw_source(capture)
+    Leg(capture, "a", False, 1.2, 5).send_audio(source, 2.4, 4.9, is_sent=False)
+    operator.send_audio(copy_source(capture, source, "rounded"), 2.401, 4.901, is_sent=True)
+    send_bridge(operator, Leg(capture, "b", False, 6, 9.9, to_number="13125550301"), 7.2, 9.8, "rounded")
+    assert [len(ids) for ids in list_call_ids(list_manifests(capture, tmp_path))] == [1, 1, 1]
 
 
 def test_linked_legs_are_not_related_to_other_calls_with_their_numbers(tmp_path: Path) -> None:

@@ -107,6 +107,12 @@ TEST(SubscriberNumberTest, NoSpellingOfOneSubscriberSelectsAnother) {
   }
 }
 
+TEST(SubscriberNumberTest, LongExitCodeOrRoutingPrefixWithLeadingZerosGivesAForm) {
+  for (const std::string prefix : {"0011", "001", "0021", "0077#", "01199"})
+    EXPECT_EQ(compare_subscribers(make_subscriber_number(prefix + "442079460001"), "+442079460001"), SubscriberMatch::kForm) << prefix;
+  EXPECT_GE(compare_subscribers(make_subscriber_number("0043123456789012"), "+43123456789012"), SubscriberMatch::kForm);
+}
+
 TEST(SubscriberNumberTest, NationalAndPrefixedFormsAreNoFurtherSubscribers) {
   EXPECT_THAT(list_distinct_numbers({"+442079460000", "02079460000", "442079460000", "9901442079460000"}),
               ElementsAre("+442079460000"));

@@ -74,6 +74,9 @@ TEST_P(EarlySealTimeTest, LookupThatDoesNotWaitGetsTheRevision) {
   const pb::Manifest early = poll_early_revision(end + 10 * kSecond, /*is_urgent=*/false);
   EXPECT_LE(cluster->get_time(), end + 10 * kSecond);
   ASSERT_EQ(early.packet_count(), 5u);
+  // A copy would have been stored before the regular cut.
+  EXPECT_GE(early.early_sealed_at(),
+            get_slice_start(early.fragments().rbegin()->fragment().slice() + 1) + 3500 * kMillisecond);
 }
 
 TEST_F(EarlySealTest, CallThatNobodyRequestsHasOnlyItsFinalSeal) {
