@@ -9,13 +9,17 @@
 #include "index/call_keeper.h"
 #include "index/call_search.h"
 #include "index/call_statistics.h"
+#include "index/deletion_witness.h"
 #include "index/loss_answers.h"
+#include "index/question_eraser.h"
 #include "index/row_losses.h"
 #include "index/rpc_methods.h"
 #include "index/search_terms.h"
 #include "index/withheld_eraser.h"
 #include "manifest/withheld_packets.h"
 #include "records/conversions.h"
+#include "records/gap_reason.h"
+#include "records/undecrypted_tls.h"
 
 namespace callcap {
 namespace {
@@ -31,6 +35,17 @@ std::optional<CatalogEntry> parse_catalog_entry(const std::string& key, const Me
   return CatalogEntry{key.substr(1), value.version(), value.value(), value.expires_at()};
 }
 
+RangeSet find_undecrypted_times(const CoverageHistory& history) {
+  std::vector<TimeRange> ranges;
+  for (const pb::Coverage& entry : history.entries) {
+    for (const pb::Loss& loss : entry.losses()) {
+      if (loss.reason() == kUndecryptedTlsReason)
+        ranges.push_back({loss.range().start() - kMaxUndecryptedRecordAge, loss.range().end()});
+    }
+  }
+  return RangeSet::from_ranges(std::move(ranges));
+}
+
 NodeCoverage summarize_coverage(const CoverageTable& table, const std::string& node,
                                 Timestamp retention_start) {
   const CallCoverage coverage(table, node, kMaxTimestamp, kAllShards);
@@ -42,6 +57,10 @@ NodeCoverage summarize_coverage(const CoverageTable& table, const std::string& n
   const Timestamp start =
       std::max(retention_start, coverage.get_expected_range(table.at(node).membership).start);
   summary.outages = coverage.find_gaps(RangeSet({start, summary.covered_until}));
+  append_gaps(summary.outages, node,
+              find_undecrypted_times(table.at(node)).get_intersection({start, kMaxTimestamp}),
+              get_gap_reason_name(GapReason::kEncrypted),
+              node + " could not decrypt TLS records, which may have held whole calls");
   std::ranges::sort(summary.outages, std::greater(),
                     [](const pb::ManifestGap& gap) { return gap.range().start(); });
   return summary;
@@ -140,6 +159,10 @@ class QuorumIndexClient : public IndexClient {
     return read_call_statistics(context_, quorum_, std::move(query));
   }
 
+  Task<StatusOr<uint64_t>> read_loss_digest() override {
+    return callcap::read_loss_digest(context_, quorum_);
+  }
+
   bool is_likely_available(const std::string& key) override {
     return get_row_shards(make_catalog_key(key)) & quorum_.predict_available_shards();
   }
@@ -182,7 +205,7 @@ class QuorumIndexClient : public IndexClient {
   }
 
   Task<Status> add_records(std::vector<pb::Record> records) override {
-    return quorum_.write_records(std::move(records));
+    return quorum_.write_records(std::move(records), LogQuorum::kRequired);
   }
 
   Task<Status> delete_call(pb::Manifest manifest, Timestamp deadline) override {
@@ -190,25 +213,32 @@ class QuorumIndexClient : public IndexClient {
                         co_await read_calls({from_proto(manifest.legs(0).id())}, manifest.start()));
     std::vector<pb::Record> tombstones;
     std::set<LegId> withholding_legs;
+    std::vector<LegScope> legs;
     for (const EvaluatedCall& call : calls) {
       std::ranges::move(make_tombstones(call.legs, call.record_range.start, call.deletion_end),
                         std::back_inserter(tombstones));
       for (const LegScope& leg : call.legs) {
+        legs.push_back(leg);
         if (!leg.withheld_ranges.empty()) withholding_legs.insert(leg.id);
       }
     }
     QuorumClient writer = quorum_.limit_write_time(deadline);
-    CO_RETURN_IF_ERROR(co_await writer.write_records(std::move(tombstones)));
+    const Status write_status = co_await writer.write_records(std::move(tombstones), LogQuorum::kRequired);
+    if (!is_log_error(write_status)) CO_RETURN_IF_ERROR(write_status);
     // The replicas of the tombstones repeat this until nothing is left.
     co_await erase_withheld_packets(context_, quorum_, std::move(withholding_legs), {});
     if (const Status status = co_await release_kept_blocks(calls); !status.ok())
       spdlog::warn("cannot free the space of the deleted call {}: {}", manifest.id(), get_message(status));
-    co_return absl::OkStatus();
+    if (const Status status = co_await erase_questions(context_, *this, std::move(legs)); !status.ok())
+      spdlog::warn("the questions of the deleted call {} stay until they expire: {}", manifest.id(),
+                   get_message(status));
+    co_return write_status;
   }
 
   Task<Status> put_entry(CatalogEntry entry) override {
     std::vector<pb::Row> rows = {make_catalog_row(std::move(entry))};
-    co_return (co_await quorum_.write_rows(std::move(rows))).error;
+    co_return (co_await quorum_.write_rows(std::move(rows), /*coverage_shards=*/0, LogQuorum::kRequired))
+        .error;
   }
 
   Task<StatusOr<CatalogEntry>> get_entry(std::string key) override {
