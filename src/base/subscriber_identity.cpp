@@ -33,8 +33,8 @@ size_t get_country_code_size(std::string_view digits) {
   return kSecondDigits[digits[0] - '0'].find(digits[1]) == std::string_view::npos ? 3 : 2;
 }
 
-// True if `digits`, which follow 00 or 011, are too many for one number. A longer exit code or a routing prefix
-// then precedes the country code.
+// True if `digits`, which follow 00 or 011, are too many for one number. A longer exit code or a routing
+// prefix then precedes the country code.
 bool has_further_prefix(std::string_view digits) {
   constexpr size_t kSizeInZonesOneAndSeven = 11;
   return digits.size() >= kMinRoutingPrefixSize + kMinRoutedNumberSize ||
@@ -46,7 +46,9 @@ SubscriberMatch compare_with_international(std::string_view international, std::
   const std::string_view national =
       remove_leading_zeros(international.substr(get_country_code_size(international)));
   const std::string_view significant = remove_leading_zeros(other);
-  if (other == international || significant == national || (other.starts_with("00") && significant == international)) return kForm;
+  if (other == international || significant == national ||
+      (other.starts_with("00") && significant == international))
+    return kForm;
   if (other.ends_with(international) && other.size() >= international.size() + kMinRoutingPrefixSize)
     return international.size() >= kMinRoutedNumberSize ? kForm : kPartial;
   return national.ends_with(significant) || significant == international ? kPartial : kDifferent;
@@ -76,7 +78,8 @@ std::string make_subscriber_number(std::string_view party) {
   if (number.starts_with("011") && number.size() >= kMinSizeWithNorthAmericanExitCode) prefix_size = 3;
   const std::string digits = number.substr(prefix_size);
   // Otherwise it has a routing prefix, or is a short code.
-  const bool is_international = (has_plus || (prefix_size > 0 && !get_subscriber_digits(digits).empty() && !has_further_prefix(digits))) &&
+  const bool is_international = (has_plus || (prefix_size > 0 && !get_subscriber_digits(digits).empty() &&
+                                              !has_further_prefix(digits))) &&
                                 !digits.empty() && digits[0] != '0' && digits.size() <= kMaxDigitCount;
   return is_international ? "+" + remove_trunk_prefix(digits) : number;
 }

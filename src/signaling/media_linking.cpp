@@ -123,8 +123,9 @@ void link_by_media_bridge(TrackerState& state, const MediaBridge& bridge) {
   if (!first || !second || !first->is_active() || !second->is_active()) return;
   const auto [parent, child] = order_legs(*first, *second);
   // A customer that only hears or plays an announcement is a partner too.
-  const bool is_partner = bridge.is_one_way ? has_common_host(parent, child) && may_be_operators_leg(parent, child)
-                                            : bridge.basis != linking::Basis::kUnknown;
+  const bool is_partner = bridge.is_one_way
+                              ? has_common_host(parent, child) && may_be_operators_leg(parent, child)
+                              : bridge.basis != linking::Basis::kUnknown;
   if (is_partner) add_media_partners(parent, child);
   if (!state.legs.get_link_index().has_key(child, kParentlessKey)) return;
   if (!bridge.is_one_way) link_bridged_legs(state, parent, child, LinkRule::kCopiedMedia, bridge.basis);

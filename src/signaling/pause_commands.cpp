@@ -66,10 +66,12 @@ std::vector<RecordingSelector> find_commands(const TrackerState& state, Leg& leg
   const auto add_command = [&](uint64_t key) {
     // Equal for the retransmissions of a message, and on every hop of a proxy. Calls that reuse a LegId can
     // repeat the other values.
-    // A transaction can have several provisional responses with one status, of which only the last is repeated.
+    // A transaction can have several provisional responses with one status, of which only the last is
+    // repeated.
     const int64_t response_time = message.status / 100 == 1 ? time / kCommandResolution : 0;
-    const uint64_t message_id = state.make_key(message.call_id, message.from_tag, message.sequence_number,
-                                               message.status, leg.selection.find_call_start(), response_time);
+    const uint64_t message_id =
+        state.make_key(message.call_id, message.from_tag, message.sequence_number, message.status,
+                       leg.selection.find_call_start(), response_time);
     commands.push_back({Kind::kCommand, std::to_string(message_id), key, time});
   };
   if (leg.selection.has_commands() && follows_previous_call(state, leg, event)) add_command(kCallStartKey);

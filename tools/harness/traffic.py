@@ -98,7 +98,8 @@ class Playback:
             is_playing = self._generator.poll() is None
             report = run_traffic_command("check", self.scenario, *arguments, environment=environment)
             # A check is invalid if it starts before the send log has the end of each selected call.
-            if not (is_playing and self._send_log and "invalid_reason" in report):
+            has_wrong_packet = {"foreign_packet", "duplicate"} & set(report.get("violations", ()))
+            if has_wrong_packet or not (is_playing and self._send_log and "invalid_reason" in report):
                 return report
             time.sleep(1)
 

@@ -109,8 +109,11 @@ TEST(SubscriberNumberTest, NoSpellingOfOneSubscriberSelectsAnother) {
 
 TEST(SubscriberNumberTest, LongExitCodeOrRoutingPrefixWithLeadingZerosGivesAForm) {
   for (const std::string prefix : {"0011", "001", "0021", "0077#", "01199"})
-    EXPECT_EQ(compare_subscribers(make_subscriber_number(prefix + "442079460001"), "+442079460001"), SubscriberMatch::kForm) << prefix;
-  EXPECT_GE(compare_subscribers(make_subscriber_number("0043123456789012"), "+43123456789012"), SubscriberMatch::kForm);
+    EXPECT_EQ(compare_subscribers(make_subscriber_number(prefix + "442079460001"), "+442079460001"),
+              SubscriberMatch::kForm)
+        << prefix;
+  EXPECT_GE(compare_subscribers(make_subscriber_number("0043123456789012"), "+43123456789012"),
+            SubscriberMatch::kForm);
 }
 
 TEST(SubscriberNumberTest, NationalAndPrefixedFormsAreNoFurtherSubscribers) {

@@ -94,6 +94,13 @@ class PaymentCall {
     return time + kDigitInterval * static_cast<double>(digits.size() - 1);
   }
 
+  void send_provisional_response(double time, std::string_view header) {
+    std::string message = make_sip_message(call.id, SipStep::kAnswer, call.access);
+    message.replace(0, message.find("Via"), fmt::format("SIP/2.0 183 Session Progress\r\n{}\r\n", header));
+    fabric.send_udp(time, {{make_endpoint(kProxy, 5060), {call.caller.address, 5060}}}, as_bytes(message),
+                    call.id);
+  }
+
   // Returns the digits that any stored packet of any node has, also if it is only a part of a digit.
   std::string list_stored_digits() {
     EventFormats formats;
@@ -321,6 +328,19 @@ TEST(PauseTest, InfoDigitsBesideThePauseStay) {
   payment.end_call(22);
   payment.fabric.run_until(30);
   EXPECT_EQ(payment.list_stored_digits(), "678");
+}
+
+TEST(PauseTest, SecondProvisionalResponseWithThePauseHeaderPausesAgain) {
+  PaymentCall payment;
+  payment.start_call(10);
+  payment.send_provisional_response(11, "X-Record: off");
+  payment.send_provisional_response(12, "X-Record: on");
+  payment.send_digits(13, "6", Transport::kInfo);
+  payment.send_provisional_response(14, "X-Record: off");
+  payment.send_digits(15, kCardNumber, Transport::kInfo);
+  payment.end_call(22);
+  payment.fabric.run_until(30);
+  EXPECT_EQ(payment.list_stored_digits(), "6");
 }
 
 TEST(PauseTest, PauseEndsWithItsCallIfTheNextHasTheSameLegId) {

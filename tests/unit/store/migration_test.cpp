@@ -297,15 +297,16 @@ TEST_F(MigrationTest, PayloadObjectsExpireFirst) {
 // The steps are the listing, the write, the verification, the catalog update and the removal of the chunks.
 TEST(MigrationCrashTest, PowerLossOfAllStoresAtAnyStepLosesNothing) {
   std::set<std::pair<bool, bool>> crashed_states;
-  for (Duration delay = 0; delay < 400 * kMillisecond; delay += 10 * kMillisecond) {
-    SCOPED_TRACE(delay);
+  // The first 10 steps follow the write of the claim, and the others that of the segment.
+  for (int step = -10; step < 40; ++step) {
+    SCOPED_TRACE(step);
     StoreCluster cluster(4, {.retention = kRetention}, kMinute);
     MemoryBucket& bucket = cluster.get_bucket();
     cluster.write_slices(2, 1);
     cluster.run_for(6 * kMinute);
-    // The first write is that of the claim.
-    ASSERT_TRUE(cluster.run_until([&] { return bucket.started_write_count > 1; }, kMigrationDuration));
-    cluster.run_for(delay);
+    ASSERT_TRUE(cluster.run_until(
+        [&] { return std::cmp_greater(bucket.started_write_count, step < 0 ? 0 : 1); }, kMigrationDuration));
+    cluster.run_for((step < 0 ? step + 10 : step) * 10 * kMillisecond);
     for (size_t index = 0; index < 4; ++index) cluster.get_store(index).lose_power();
     crashed_states.emplace(count_objects(bucket) > 0, is_segment_migrated(cluster.get_segments().at(0)));
     for (size_t index = 0; index < 4; ++index) cluster.get_store(index).start_process();
