@@ -1,1 +1,1 @@
-callcap_add_module(attribution DEPENDS callcap_records callcap_signaling absl::inlined_vector)
+callcap_add_module(attribution DEPENDS callcap_fragment callcap_records callcap_signaling absl::inlined_vector)

@@ -167,6 +167,37 @@ bool is_later_call(const BindingMatch& older, const BindingMatch& newer) {
   return older.binding->range.start < newer.binding->range.start && !older.has_same_call(newer);
 }
 
+// True if the call of `later` can have begun before the range. This node's own clock decides if it can.
+bool may_have_begun(const RangeContext& context, const BindingMatches& matches, const BindingMatch& later) {
+  const auto is_local = [&](const BindingMatch& other) {
+    return !other.binding->has_remote_clock() && other.has_same_call(later);
+  };
+  const auto local = std::ranges::find_if(matches, is_local);
+  return local == matches.end() ? later.binding->call_start <= context.start + kTimeTolerance
+                                : local->binding->call_start <= context.start;
+}
+
+// True if the call of `match` can have released its address to another call before the range, although the
+// clock of the binding's sender says that it did so later.
+bool may_have_ended(const RangeContext& context, const BindingMatches& matches, const BindingMatch& match) {
+  if (match.phase != Phase::kActive || !starts_at_remote_end(context, *match.binding)) return false;
+  const Timestamp end = match.binding->range.end;
+  const auto confirms_hold = [&](const BindingMatch& other) {
+    const MediaBinding& binding = *other.binding;
+    return other.has_same_call(match) &&
+           (binding.has_remote_clock() ? binding.range.end > context.start + kTimeTolerance
+                                       : binding.range.contains(context.start));
+  };
+  const auto obtains_address = [&](const BindingMatch& other) {
+    return is_later_call(match, other) && other.binding->range.start >= end - kTimeTolerance &&
+           (other.binding->is_offer() || other.address >= std::min(match.address, AddressMatch::kHost)) &&
+           may_have_begun(context, matches, other);
+  };
+  return std::ranges::none_of(matches, confirms_hold) &&
+         (std::ranges::any_of(matches, obtains_address) ||
+          !context.coverage.has_bindings_in_scope({end - kTimeTolerance, context.start + kTimeTolerance}));
+}
+
 // True if the range cannot be early media of `newer`, because `older` still had the port.
 bool precedes_release(const RangeContext& context, const BindingMatch& older, const BindingMatch& newer) {
   const Timestamp release_time = older.binding->range.end;
@@ -174,7 +205,11 @@ bool precedes_release(const RangeContext& context, const BindingMatch& older, co
       release_time > newer.binding->range.start + kTimeTolerance || !is_later_call(older, newer)) {
     return false;
   }
-  if (context.stream.get_last_packet_time(context.range_index) < release_time) return true;
+  if (starts_at_remote_end(context, *older.binding) && older.phase == Phase::kEnded &&
+      newer.binding->has_remote_clock())
+    return older.has_both_addresses() && context.run_end < newer.binding->call_start - kTimeTolerance;
+  if (older.phase != Phase::kEnded && context.stream.get_last_packet_time(context.range_index) < release_time)
+    return true;
   return older.has_both_addresses() >= newer.has_both_addresses() &&
          ((!context.range.is_continuous && context.start < release_time - kTimeTolerance) ||
           (older.has_both_addresses() && context.run_end < newer.binding->call_start));
@@ -283,6 +318,7 @@ bool is_superseded(const RangeContext& context, const BindingMatch& older, const
   const Timestamp reuse_time = newer.binding->range.start;
   if (release_time > reuse_time + kTimeTolerance && older.phase != Phase::kEnded)
     return is_abandoned(context, older, newer);
+  if (newer.binding->has_remote_clock() && starts_at_remote_end(context, *older.binding)) return false;
   // A call can send from a port before it announces it, but its parties cannot send to that port.
   if (!newer.is_source && newer.binding->call_start != 0 && context.start < reuse_time - kTimeTolerance &&
       context.start < release_time + kTimeTolerance)
@@ -304,10 +340,20 @@ Timestamp find_last_call_time(const StreamHistory& stream, Timestamp time, const
   return stream.last_time;
 }
 
+bool starts_at_remote_end(const RangeContext& context, const MediaBinding& binding) {
+  // Without an SSRC, only a split separates the packets of two calls.
+  const Timestamp start = context.key.has_ssrc() ? context.run_start : context.start;
+  return binding.has_remote_clock() && binding.range.end != kMaxTimestamp &&
+         std::abs(start - binding.range.end) <= kTimeTolerance;
+}
+
 BindingMatches match_bindings(const RangeContext& context) {
   BindingMatches all;
   for (const bool is_source : {false, true}) add_matches(context, is_source, all);
   if (all.size() > kMaxUnsharedCount) return all;
+  for (BindingMatch& match : all) {
+    if (may_have_ended(context, all, match)) match.phase = Phase::kEnded;
+  }
   BindingMatches matches;
   for (const BindingMatch& newer : all) {
     if (std::ranges::none_of(all, [&](const auto& older) {

@@ -44,6 +44,9 @@ using BindingMatches = absl::InlinedVector<BindingMatch, 8>;
 
 BindingMatches match_bindings(const RangeContext& context);
 
+// True if the run starts so close to the end of `binding` that a clock error can have changed their order.
+bool starts_at_remote_end(const RangeContext& context, const MediaBinding& binding);
+
 // True if the stream's floating address moved to this node too late for it to see a packet at `time`.
 bool has_just_taken_over_address(const RangeContext& context, Timestamp time);
 

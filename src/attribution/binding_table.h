@@ -59,6 +59,8 @@ struct MediaBinding {
   }
   // Returns the time at which the SDP was captured.
   Timestamp get_capture_time() const { return range.start + hep.get_nominal_delay(); }
+  // True if the times of the binding can differ from this node's by kTimeTolerance.
+  bool has_remote_clock() const { return !sender.empty(); }
   bool has_local() const { return local.port != 0; }
   bool has_peer() const { return peer.port != 0; }
   // Returns the RTP and RTCP addresses of the local side or, if that is not yet known, of the peer.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "attribution/call_end.h"
 #include "attribution/candidate_facts.h"
 #include "attribution/recording_index.h"
 #include "attribution/shared_port.h"
@@ -15,7 +16,21 @@ namespace {
 constexpr uint64_t kBaseCost = 100;
 constexpr uint64_t kCostPerMatch = 10;
 
-RangeSource find_local_source(const RangeContext& context, const BindingMatches& matches) {
+// True if the sender has outlasted `call`, and can have continued into a call whose bindings are missing.
+bool may_be_in_next_call(const RangeContext& context, const BindingMatches& matches,
+                         const CallReference& call) {
+  const auto is_next_call = [&](const BindingMatch& match) {
+    return match.is_current() && match.has_local_address() && !match.binding->call.is_same_call(call);
+  };
+  const TimeRange checked_times = {0, get_call_ends_checked_until(context.now)};
+  return std::ranges::none_of(matches, is_next_call) &&
+         may_hide_next_call(
+             context.coverage,
+             find_packets_after_end(context, context.stream, context.range_index, call, checked_times));
+}
+
+RangeSource find_local_source(const RangeContext& context, Evaluation& evaluation) {
+  const BindingMatches& matches = evaluation.matches;
   // The stream that was removed may have been the range's predecessor.
   if (context.range.has_lost_evidence) {
     return {.kind = SourceKind::kSameSender,
@@ -23,6 +38,12 @@ RangeSource find_local_source(const RangeContext& context, const BindingMatches&
             .allows_takeover = true};
   }
   RangeSource source = find_sender_source(context, matches);
+  if (source.kind == SourceKind::kSameSender && source.ownership.is_attributed() &&
+      may_be_in_next_call(context, matches, source.ownership.call)) {
+    evaluation.awaits_next_call = true;
+    source.kind = SourceKind::kUnknown;
+    source.ownership.set_ambiguous();
+  }
   return source.exists() || !matches.empty() ? source : find_copy_source(context);
 }
 
@@ -37,7 +58,7 @@ RangeSource find_source(const RangeContext& context, Evaluation& evaluation) {
   }
   evaluation.is_relayed = !context.range.origins.empty();
   if (RangeSource source = find_origin_source(context, matches); source.exists()) return source;
-  const auto find_local = [&] { return find_local_source(context, matches); };
+  const auto find_local = [&] { return find_local_source(context, evaluation); };
   if (context.sending_node && context.key.kind != StreamKind::kIcmp) {
     UpstreamSource upstream = find_upstream_source(context, matches, find_local);
     evaluation.awaits_upstream = upstream.is_awaited;
@@ -371,8 +392,15 @@ Candidate inspect_candidate(const RangeContext& context, const RangeSource& sour
     return context.run_start <
            std::max(match.binding->range.start, match.binding->answer_time) + kAnswerWindow;
   };
-  const bool allows_takeover =
-      source.allows_takeover && (lineage != Lineage::kExcluded || std::ranges::any_of(matches, is_recent));
+  // A brief run at the end of another call is as doubtful in its later ranges as in its first.
+  const auto ends_around_run = [&](const BindingMatch& match) {
+    return match.address >= AddressMatch::kHost && !match.has_same_call(matches.front()) &&
+           starts_at_remote_end(context, *match.binding) &&
+           context.run_end < match.binding->range.end + kMaxReactionTime;
+  };
+  const bool allows_takeover = source.allows_takeover &&
+                               std::ranges::none_of(evaluation.matches, ends_around_run) &&
+                               (lineage != Lineage::kExcluded || std::ranges::any_of(matches, is_recent));
   if ((source.exists() && !allows_takeover) || (context.range.has_lost_evidence && !is_lasting))
     facts.exclusivity = Exclusivity::kUnknown;
   if (facts.timing == Timing::kBeforeCall && inspector.get_takeover_time() <= context.run_end)
@@ -470,10 +498,10 @@ Evaluation weigh_evidence(const RangeContext& context) {
     const auto is_recent = [&](const BindingMatch& match) {
       return match.binding->range.end > context.now - kAnswerWindow || match.binding->hep.is_copy();
     };
-    evaluation.is_contested =
-        source.evidence == Evidence::kUpstream || (!is_unrelated && context.key.has_ssrc() &&
-                                                   (context.run_end > context.now - kAnswerWindow ||
-                                                    std::ranges::any_of(evaluation.matches, is_recent)));
+    evaluation.is_contested = source.evidence == Evidence::kUpstream || evaluation.awaits_next_call ||
+                              (!is_unrelated && context.key.has_ssrc() &&
+                               (context.run_end > context.now - kAnswerWindow ||
+                                std::ranges::any_of(evaluation.matches, is_recent)));
     evaluation.follows_takeover = context.has_elapsed(context.run_start + kMaxStaleTime) &&
                                   has_just_taken_over_address(context, context.run_start - kTimeTolerance);
     evaluation.is_relayed |= !context.range.numbering_sources.empty();

@@ -15,7 +15,9 @@ struct Evaluation {
   std::vector<StreamVersion> evidence_streams;
   bool awaits_upstream = false;   // The verdict of the sending node is missing, and could decide.
   bool awaits_all_nodes = false;  // The watermarks of all sniffers could decide.
-  bool is_relayed = false;        // The packets derive from received ones, or can.
+  // The sender has outlasted its call, and the watermarks for its packets could decide.
+  bool awaits_next_call = false;
+  bool is_relayed = false;  // The packets derive from received ones, or can.
   // The range is withheld, and the further course of a candidate or a revised upstream verdict can decide it.
   bool is_contested = false;
   // The run began as its floating address moved here. The topology shows that for a limited time only.

@@ -10,12 +10,28 @@ constexpr SourceKind kKind = SourceKind::kSamePackets;
 // Bounds the time in which the kernel routes a packet, and is less than the interval of RTP.
 constexpr Duration kMaxRoutingDelay = 5 * kMillisecond;
 
+// Returns `matches`, in which an ended call with both addresses is active if no other call has obtained them
+// and its port is shared. The calls that still hold that port are no likelier to send to its party.
+BindingMatches extend_ended_pair(BindingMatches matches) {
+  if (has_current_pair(matches)) return matches;
+  for (BindingMatch& match : matches) {
+    const auto shares_port = [&](const BindingMatch& other) {
+      const MediaBinding& binding = *other.binding;
+      return binding.local == match.binding->local && !binding.is_offer() && !other.has_same_call(match) &&
+             binding.range.overlaps(match.binding->range);
+    };
+    if (match.has_both_addresses() && !match.is_superseded && std::ranges::any_of(matches, shares_port))
+      match.phase = BindingMatch::Phase::kActive;
+  }
+  return matches;
+}
+
 // A relay forwards between the ports of one session. Equal packets elsewhere can be a coincidence, because
 // test tools and announcement servers send the same RTP in many calls.
 class OriginFinder {
  public:
   OriginFinder(const RangeContext& context, const BindingMatches& matches)
-      : context_(context), matches_(matches) {}
+      : context_(context), matches_(extend_ended_pair(matches)) {}
 
   RangeSource find_source() const {
     RangeSource in_session;
@@ -28,8 +44,7 @@ class OriginFinder {
       } else if (has_equal_header && !is_coincidence(*source, range)) {
         elsewhere.add_range(kKind, Evidence::kForwardedCopy, range);
         // An echo has the bytes of the other party.
-        if (source->key.source == context_.key.destination && source->key.destination == context_.key.source)
-          elsewhere.ownership.sender = get_other_party(range.verdict.sender);
+        if (is_reverse_stream(*source)) elsewhere.ownership.sender = get_other_party(range.verdict.sender);
         earliest_start = std::min(earliest_start, source->get_run_start(index));
       }
     }
@@ -46,6 +61,14 @@ class OriginFinder {
   };
   using Inputs = absl::InlinedVector<Input, 4>;
 
+  bool is_reverse_stream(const StreamHistory& source) const {
+    return source.key.source == context_.key.destination && source.key.destination == context_.key.source;
+  }
+  // True if the range can be the echo of `source`, and no call names another input by holding both addresses.
+  bool is_unbound_echo(const StreamHistory& source) const {
+    return is_reverse_stream(source) && !has_current_pair(matches_);
+  }
+
   // Returns the origins that can be the range's input. If the call that the addresses name has an equal
   // packet of its own, those of other calls are no evidence.
   Inputs list_inputs() const {
@@ -60,7 +83,8 @@ class OriginFinder {
       const Input input = {source, source->find_range_index(context_.start),
                            origin.has_equal_header || is_rewritten};
       if (!is_on_other_host(input)) inputs.push_back(input);
-      if (input.has_equal_header && is_named_call(input.get_range().verdict)) own_inputs.push_back(input);
+      if (input.has_equal_header && (is_named_call(input.get_range().verdict) || is_unbound_echo(*source)))
+        own_inputs.push_back(input);
     }
     return own_inputs.empty() ? inputs : own_inputs;
   }
@@ -199,6 +223,7 @@ class OriginFinder {
   // True if `source` arrives on a port that its own call still holds, and another call holds this range's.
   // A stream that is no older than that other call may also have started just after its own call ended.
   bool is_coincidence(const StreamHistory& source, const StreamRange& range) const {
+    if (is_unbound_echo(source)) return false;
     // A relay that is known from its control sends no packet of its own that equals a received one.
     if (!context_.stream.is_received && has_relay_control(context_, matches_, source)) return false;
     const Duration margin = precedes_holders(source.first_time) ? 0 : 2 * kTimeTolerance;
@@ -207,7 +232,7 @@ class OriginFinder {
   }
 
   const RangeContext& context_;
-  const BindingMatches& matches_;
+  const BindingMatches matches_;
 };
 
 }  // namespace

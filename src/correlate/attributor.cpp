@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "attribution/call_end.h"
 #include "attribution/dialog_route.h"
 #include "attribution/evidence_text.h"
 #include "attribution/late_bindings.h"
@@ -35,6 +36,8 @@ constexpr uint8_t kEvaluationCountAfterSilence = 3;
 constexpr int kMaxHopCount = 8;
 // Lets the end of a wait reach the last range of that longest chain, at the longest interval.
 constexpr Duration kUpstreamWaitMargin = (kEvaluationCountAfterSilence + 1) * kMaxEvaluationInterval;
+// From the end of a slice until the watermarks for kCallEndCheckDelay are requested.
+constexpr Duration kCallEndRequestDelay = kTimeTolerance + kTickInterval;
 // Of other UDP that looks like one RTP stream.
 constexpr uint32_t kMaxChanceRtpPacketCount = 2;
 
@@ -372,7 +375,8 @@ Attributor::BindingChange Attributor::make_change(const MediaBinding& binding, c
                          : binding.signaling_address,
       .call = binding.call,
       .earliest_affected_time =
-          binding.call_start - kMaxStaleTime - (binding.hep.is_copy() ? binding.hep.get_max_delay() : 0)};
+          binding.call_start - kMaxStaleTime - (binding.hep.is_copy() ? binding.hep.get_max_delay() : 0),
+      .has_remote_clock = binding.has_remote_clock()};
 }
 
 StreamTable::Slots Attributor::find_affected_slots(const BindingChange& change) const {
@@ -502,6 +506,8 @@ void Attributor::apply_change(const BindingChange& change) {
                               stream.get_last_packet_time(range_index) >= change.time &&
                               stream.get_run_start(range_index) < change.earliest_media_time;
       if (is_running) split_range(stream, change.earliest_media_time);
+      if (!stream.key.has_ssrc() && change.has_remote_clock)
+        split_range(stream, change.time - kTimeTolerance);
       split_range(stream, change.time);
       reopen_ranges(stream, change.earliest_affected_time);
     }
@@ -532,6 +538,10 @@ void Attributor::split_range(Stream& stream, Timestamp time) {
     stream.ranges.insert(stream.ranges.begin() + index + 1, std::move(remainder));
     state_.streams.queue_stream(stream);
   }
+  revoke_copies(stream, time);
+}
+
+void Attributor::revoke_copies(const Stream& stream, Timestamp time) {
   for (const StreamId id : stream.dependents) {
     Stream* dependent = state_.streams.find_stream(id);
     if (!dependent) continue;
@@ -562,6 +572,53 @@ void Attributor::apply_splits() {
   }
 }
 
+EvidenceSources Attributor::get_evidence_sources() const {
+  return {state_.streams,          state_.bindings,     state_.peers,           state_.coverage,
+          *state_.topology,        state_.options.node, state_.find_dialog_end, state_.now,
+          state_.last_packet_time, is_input_finished_};
+}
+
+std::vector<ChangedRange> Attributor::list_packets_after_end(const TimeRange& times) const {
+  const EvidenceSources sources = get_evidence_sources();
+  std::vector<ChangedRange> result;
+  for (uint32_t slot = 0; slot < state_.streams.get_slot_count(); ++slot) {
+    const Stream& stream = state_.streams.get_slot(slot);
+    if (stream.last_time < times.start || stream.key.kind != StreamKind::kRtp) continue;
+    for (size_t index = stream.find_range_index(times.start); index < stream.ranges.size(); ++index) {
+      const Verdict& verdict = stream.ranges[index].verdict;
+      // A copy follows the verdict of its original.
+      if (!verdict.is_captured() || verdict.evidence == Evidence::kForwardedCopy ||
+          verdict.evidence == Evidence::kUpstream)
+        continue;
+      const TimeRange packets = find_packets_after_end(sources, stream, index, verdict.get_call(), times);
+      if (!packets.is_empty()) result.push_back({stream.id, packets});
+    }
+  }
+  return result;
+}
+
+void Attributor::check_call_ends() {
+  const Duration delay = state_.now % kSliceDuration;
+  const TimeRange slice = get_slice_range(get_slice(state_.now) - 1);
+  if (delay < kCallEndRequestDelay || delay > kCallEndCheckDelay ||
+      !may_hide_next_call(state_.coverage, slice))
+    return;
+  if (delay == kCallEndRequestDelay && !list_packets_after_end(slice).empty())
+    call_end_watermark_ = slice.end + kTimeTolerance;
+  // The request is repeated, because it is not sent within a second of another.
+  if (call_end_watermark_ > slice.end) state_.coverage.request_all_watermarks(call_end_watermark_);
+  if (delay < kCallEndCheckDelay) return;
+  for (const auto& [id, packets] : list_packets_after_end(slice)) {
+    if (!may_hide_next_call(state_.coverage, packets)) continue;
+    Stream& stream = *state_.streams.find_stream(id);
+    split_range(stream, packets.start);
+    for (StreamRange& range : stream.ranges) {
+      if (range.start >= packets.start) revoke_verdict(stream, range);
+    }
+    revoke_copies(stream, packets.start);
+  }
+}
+
 void Attributor::reopen_ranges(Stream& stream, Timestamp start, int depth) {
   if (stream.last_time < start) return;
   bool has_reopened = false;
@@ -587,6 +644,7 @@ void Attributor::evaluate_ranges() {
   });
   if (state_.coverage.has_silent_source(state_.now - kSilenceTimeout)) state_.late_evidence_time = state_.now;
   if (state_.now % kEvaluationInterval == 0) apply_coverage_extension();
+  check_call_ends();
   evaluate_due_streams();
   apply_splits();
   report_earlier_runs(state_.now);
@@ -626,12 +684,9 @@ bool Attributor::update_range(Stream& stream, size_t range_index, Duration age) 
   for (MediaBinding& binding : derive_translated_bindings(state_, stream, range_index))
     add_binding(std::move(binding));
   range.has_lost_evidence |= lacks_evidence_stream(state_.streams, range);
-  const EvidenceSources sources = {
-      state_.streams,      state_.bindings,        state_.peers, state_.coverage,         *state_.topology,
-      state_.options.node, state_.find_dialog_end, state_.now,   state_.last_packet_time, is_input_finished_};
   const std::string* sending_node =
       stream.is_received ? state_.find_remote_owner(stream.key.source.address, range.start) : nullptr;
-  Evaluation evaluation = evaluate_range({sources, stream, range_index, sending_node});
+  Evaluation evaluation = evaluate_range({get_evidence_sources(), stream, range_index, sending_node});
   remove_eliminated_candidates(range, evaluation);
   update_failure_scope(state_.coverage, stream, range_index, evaluation, state_.now);
   std::ranges::copy(evaluation.splits, std::back_inserter(splits_));
@@ -658,6 +713,10 @@ bool Attributor::update_range(Stream& stream, size_t range_index, Duration age) 
       state_.coverage.request_all_watermarks(std::min(state_.now, range.start + kAnswerWindow) -
                                              kTimeTolerance);
   }
+  if (evaluation.awaits_next_call)
+    state_.coverage.request_all_watermarks(
+        std::min(stream.get_last_packet_time(range_index) + 1, get_call_ends_checked_until(state_.now)) +
+        kTimeTolerance);
   const bool was_pending = range.state == State::kPending;
   if (was_pending && evaluation.verdict.get_kind() == Verdict::Kind::kAmbiguous && age < kMaxPendingTime &&
       !is_verdict_urgent(state_, stream, range_index)) {

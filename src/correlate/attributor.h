@@ -33,7 +33,7 @@ class Attributor {
   // Gives every pending range a verdict from the evidence that is present.
   void finalize_ranges();
 
-  void serialize(auto& archive) { archive(changes_, late_bindings_, earlier_runs_); }
+  void serialize(auto& archive) { archive(changes_, late_bindings_, earlier_runs_, call_end_watermark_); }
 
  private:
   // The ranges of a stream that are evaluated.
@@ -50,13 +50,14 @@ class Attributor {
     bool is_end = false;
     bool is_duplicate = false;             // Another node has already reported the same start.
     Timestamp earliest_affected_time = 0;  // The binding cannot decide the owner of earlier packets.
+    bool has_remote_clock = false;
 
     bool has_party(const Endpoint& address) const {
       return address == peer || address.address == nat_address;
     }
     void serialize(auto& archive) {
       archive(time, earliest_media_time, endpoint, peer, nat_address, call, is_end, is_duplicate,
-              earliest_affected_time);
+              earliest_affected_time, has_remote_clock);
     }
   };
 
@@ -99,9 +100,17 @@ class Attributor {
   StreamTable::Slots find_affected_slots(const BindingChange& change) const;
   void apply_change(const BindingChange& change);
   void split_range(Stream& stream, Timestamp time);
+  // Splits the streams that copy `stream` at `time`, and revokes their verdicts from then on.
+  void revoke_copies(const Stream& stream, Timestamp time);
   // Makes a range pending again, unless its slice has been cut.
   void revoke_verdict(Stream& stream, StreamRange& range);
   void apply_splits();
+  // Returns the packets in `times` that their stream's call has although it has ended.
+  std::vector<ChangedRange> list_packets_after_end(const TimeRange& times) const;
+  // Requests the watermarks for those packets of the last slice, and later revokes their verdict if a
+  // watermark is still missing.
+  void check_call_ends();
+  EvidenceSources get_evidence_sources() const;
   // Makes the ranges without an owner due, if they have packets from `start` on.
   void reopen_ranges(Stream& stream, Timestamp start, int depth = 0);
   void apply_attribution(Stream& stream, const pb::StreamAttribution& received,
@@ -142,6 +151,7 @@ class Attributor {
   std::vector<BindingChange> changes_;
   std::vector<LateBinding> late_bindings_;
   std::vector<EarlierRun> earlier_runs_;
+  Timestamp call_end_watermark_ = 0;  // The latest that check_call_ends has needed.
 };
 
 }  // namespace callcap

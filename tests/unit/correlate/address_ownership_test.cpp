@@ -171,7 +171,13 @@ TEST(AddressOwnership, ReportsGapOnNewOwnerForSenderThatOutlastsItsCall) {
   fabric.send_rtp(20, 30, {{call.caller, call.access}}, 100, call.id);
   fabric.run_until(25);
 
-  const std::vector<pb::Record> gaps = fabric.get_records(call, kRelay, pb::Record::kGap);
+  std::vector<pb::Record> gaps = fabric.get_records(call, kRelay, pb::Record::kGap);
+  // The relay defers its last slice until the new owner has stated its role, and a fragment voids that gap.
+  for (const EmittedFragment& emitted : fabric.get_node(kRelay).fragments) {
+    std::erase_if(gaps, [&](const pb::Record& record) {
+      return std::ranges::count(emitted.record.fragment().resolved_gap_keys(), record.gap().key()) > 0;
+    });
+  }
   ASSERT_EQ(gaps.size(), 1);
   EXPECT_EQ(gaps[0].node(), kOtherRelay);
   EXPECT_LE(gaps[0].gap().range().start(), get_time(20));

@@ -67,13 +67,16 @@ void Fabric::locate_address(std::string_view address, std::string_view node) {
 
 void Fabric::send_frame(double time, const IpAddress& source, const IpAddress& destination,
                         const Bytes& frame, const std::string& owner) {
+  const auto get_clock_error = [&](const std::string& node) { return get_node(node).clock_error; };
   if (layout_ == Layout::kSingleFile)
     packets_.insert({get_time(time), {"file", Direction::kUnknown, frame, owner}});
   if (const AddressOwner* sender = locations_.find_owner(source, 0)) {
-    packets_.insert({get_time(time), {sender->node, Direction::kEgress, frame, owner}});
+    packets_.insert(
+        {get_time(time) + get_clock_error(sender->node), {sender->node, Direction::kEgress, frame, owner}});
   }
   if (const AddressOwner* receiver = locations_.find_owner(destination, 0)) {
-    packets_.insert({get_time(time + kHopSeconds / 2), {receiver->node, Direction::kIngress, frame, owner}});
+    packets_.insert({get_time(time + kHopSeconds / 2) + get_clock_error(receiver->node),
+                     {receiver->node, Direction::kIngress, frame, owner}});
   }
 }
 

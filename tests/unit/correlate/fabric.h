@@ -79,8 +79,9 @@ class Fabric {
     std::vector<pb::Loss> losses;
     std::vector<AddressedPeerUpdate> sent_updates;
     std::vector<Timestamp> complete_times;  // After each step.
-    TimeRange partition;                    // The node's peer updates are delayed until its end.
-    TimeRange outage;                       // The node sees no packet, and reports a loss at its end.
+    Duration clock_error = 0;  // Is added to the times of the packets that are described after it is set.
+    TimeRange partition;       // The node's peer updates are delayed until its end.
+    TimeRange outage;          // The node sees no packet, and reports a loss at its end.
     CaptureLoss::Scope outage_scope = CaptureLoss::Scope::kDetached;
     std::deque<std::pair<Timestamp, AddressedPeerUpdate>> outbox;
   };
