@@ -330,15 +330,17 @@ bool EngineCore::log_discard(const StreamKey& key) {
 
 void EngineCore::update_recording_evidence() {
   const SelectorFilter& filter = tracker_->get_selector_filter();
+  if (filter.has_commands() && !digits_.is_enabled())
+    members_.get_local_coverage().digits_decoded_since = state_.now;
   digits_.set_enabled(filter.has_commands());
   if (const TimeRange loss = digits_.assign_digits(*tracker_); !loss.is_empty())
     members_.get_local_coverage().media_losses.add_range(loss);
-  drain_tracker();
   if (filter.has_exclusions) members_.request_watermarks();
   // The copies yield to the packets that are not yet emitted.
   const size_t half_limit = state_.options.memory_limit / 2;
   waiting_fragments_.release_fragments(
       *tracker_, std::min(half_limit / 2, half_limit - std::min(half_limit, get_buffered_byte_count())));
+  drain_tracker();
 }
 
 void EngineCore::drain_tracker() {
@@ -363,6 +365,8 @@ void EngineCore::drain_tracker() {
     attributor_.add_binding(make_media_binding(std::move(binding)));
   });
   drain_items(output.media_datagrams, [&](const MediaDatagram& datagram) { add_datagram(datagram); });
+  drain_items(output.rule_queries,
+              [&](RuleQuery& query) { waiting_fragments_.add_rule_query(std::move(query), *tracker_); });
   drain_items(output.peer_items, [&](PeerItem& item) {
     if (item.is_binding) watermarks_.add_destination(item.destination);
     state_.peer_updates[item.destination].add_signaling(std::move(item.item));
@@ -630,7 +634,7 @@ EngineOutput EngineCore::take_output() {
   return std::exchange(state_.output, {});
 }
 
-std::optional<CallTail> EngineCore::copy_call_tail(std::span<const LegId> legs) {
+std::optional<CallTail> EngineCore::copy_call_tail(std::span<const LegId> legs, TimeRange call_range) {
   const TimeRange range = {complete_until_, state_.now + 1};
   if (filters_.may_report_gap(range) || shared_addresses_.may_report_loss(range)) return std::nullopt;
   // The rules examine only the fragments of a cut.
@@ -641,12 +645,10 @@ std::optional<CallTail> EngineCore::copy_call_tail(std::span<const LegId> legs) 
   };
   if (!std::ranges::all_of(legs, is_clean)) return std::nullopt;
   const std::optional<std::vector<StreamId>> streams = list_silent_streams(state_, legs, range.start);
-  if (!streams) return std::nullopt;
-  auto fragments = cutter_.copy_fragments(legs, *streams, log_, state_.now);
-  if (!fragments) return std::nullopt;
-  CallTail tail{state_.now, *std::move(fragments)};
+  if (!streams || cutter_.has_signaling(legs)) return std::nullopt;
+  CallTail tail{state_.now};
   for (const StreamId id : *streams)
-    std::ranges::move(reporter_.preview_records(*state_.streams.find_stream(id), legs),
+    std::ranges::move(reporter_.preview_records(*state_.streams.find_stream(id), legs, call_range),
                       std::back_inserter(tail.records));
   return tail;
 }

@@ -1,6 +1,7 @@
 #include "simulator/simulated_disk.h"
 
 #include <algorithm>
+#include <atomic>
 
 namespace callcap {
 
@@ -15,6 +16,12 @@ struct SimulatedDisk::Inode {
   std::vector<UnsyncedWrite> unsynced_writes;
   uint64_t synced_size = 0;
   bool is_entry_synced = false;
+  uint64_t number = allocate_number();  // Unique among all disks.
+
+  static uint64_t allocate_number() {
+    static std::atomic<uint64_t> count;
+    return ++count;
+  }
 };
 
 class SimulatedDisk::SimulatedFile : public File {
@@ -36,6 +43,7 @@ class SimulatedDisk::SimulatedFile : public File {
     if (file_size > content.size() && disk_.get_used_size() + file_size - content.size() > disk_.capacity_) {
       return absl::ResourceExhaustedError("No space left on device");
     }
+    if (disk_.device_) disk_.device_delay_ = disk_.device_->queue_transfer(size);
     inode_->unsynced_writes.push_back({offset, size, copy_range(offset, size)});
     content.resize(file_size);
     auto output = content.begin() + offset;
@@ -61,6 +69,9 @@ class SimulatedDisk::SimulatedFile : public File {
   }
 
   StatusOr<uint64_t> get_size() override { return inode_->content.size(); }
+  StatusOr<FileIdentity> get_identity() override {
+    return FileIdentity{.inode = inode_->number, .change_time_ns = static_cast<int64_t>(inode_->number)};
+  }
 
  private:
   Bytes copy_range(uint64_t offset, uint64_t size) const {
