@@ -8,6 +8,6 @@ streams of its ports with two table lookups per comparison. On a shared address,
 
 **Fix.** Ranges and tracks have due times, and repeated evaluations have a budget. See [the design](../evaluation-schedule.md).
 
-**Test.** `EvaluationCost.*` and `DeferredTracksTest.StoredTrackIsReadOnlyWhenItsVerdictChanges`, which count work.
+**Test.** `EvaluationCostTest.*` and `DeferredTracksTest.StoredTrackIsReadOnlyWhenItsVerdictChanges`, which count work.
 
 **Cost.** Evidence that no event announces takes up to 16 s to have an effect, instead of 1 s. A backlog of bindings is applied at about 15,000 ranges per second.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "attribution/evidence_coverage.h"
 #include "attribution/former_port.h"
 #include "attribution/peer_table.h"
@@ -38,6 +40,10 @@ struct RangeContext : EvidenceSources {
   Timestamp run_start = stream.get_run_start(range_index);
   Timestamp run_end = stream.get_run_end(range_index);
   mutable Timestamp deadline = kMaxTimestamp;  // The first time for which has_elapsed returned false.
+  // Results of shared_port.cpp, which compares every pair of candidates.
+  mutable absl::flat_hash_map<Endpoint, bool> concurrent_output_cache;
+  mutable absl::flat_hash_map<const MediaBinding*, bool> interleaving_cache;
+  mutable absl::flat_hash_map<std::pair<const MediaBinding*, bool>, bool> own_stream_cache;
 
   bool is_rtp() const { return key.kind == StreamKind::kRtp; }
   // Returns the range that this one continues, or null.

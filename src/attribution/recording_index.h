@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <algorithm>
+
 #include "attribution/stream_history.h"
 
 namespace callcap {
@@ -19,7 +21,14 @@ class RecordingIndex final : public StreamIndex {
   }
   size_t count_streams(const Endpoint& endpoint) const override { return streams_.count_streams(endpoint); }
   StreamList list_streams(const Endpoint& endpoint) const override {
-    return record_streams(streams_.list_streams(endpoint));
+    StreamList list = streams_.list_streams(endpoint);
+    // Each candidate on a shared port lists the same streams.
+    if (std::ranges::count(recorded_endpoints_, endpoint) > 0) {
+      repeated_read_count_ += list.size();
+      return list;
+    }
+    if (list.size() > kMinSharedListSize) recorded_endpoints_.push_back(endpoint);
+    return record_streams(std::move(list));
   }
   StreamList list_streams(const Endpoint& endpoint, uint32_t ssrc) const override {
     return record_streams(streams_.list_streams(endpoint, ssrc));
@@ -29,7 +38,7 @@ class RecordingIndex final : public StreamIndex {
   }
 
   // Counts a stream each time that it was returned.
-  size_t get_read_count() const { return recorded_.size(); }
+  size_t get_read_count() const { return recorded_.size() + repeated_read_count_; }
   // Returns each stream once, in the order of its first use.
   StreamList list_recorded_streams() const {
     absl::flat_hash_set<const StreamHistory*> seen(recorded_.size());
@@ -41,6 +50,8 @@ class RecordingIndex final : public StreamIndex {
   }
 
  private:
+  static constexpr size_t kMinSharedListSize = 16;
+
   StreamList record_streams(StreamList list) const {
     recorded_.insert(recorded_.end(), list.begin(), list.end());
     return list;
@@ -48,6 +59,8 @@ class RecordingIndex final : public StreamIndex {
 
   const StreamIndex& streams_;
   mutable absl::InlinedVector<const StreamHistory*, 64> recorded_;
+  mutable absl::InlinedVector<Endpoint, 2> recorded_endpoints_;
+  mutable size_t repeated_read_count_ = 0;
 };
 
 }  // namespace callcap

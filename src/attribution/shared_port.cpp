@@ -5,6 +5,12 @@
 namespace callcap {
 namespace {
 
+bool find_or_compute(auto& cache, const auto& key, const auto& compute_value) {
+  const auto [entry, is_new] = cache.try_emplace(key);
+  if (is_new) entry->second = compute_value();
+  return entry->second;
+}
+
 // True if the call of `binding` announced its port before and after another call that has not released it.
 bool has_interleaved_announcements(const RangeContext& context, const MediaBinding& binding) {
   const auto bindings = context.bindings.find_bindings(binding.local);
@@ -42,11 +48,14 @@ bool has_concurrent_outputs(const RangeContext& context, const Endpoint& local) 
 // True if the call of `match` has RTP of its own in the range's direction when the run starts.
 bool has_own_stream(const RangeContext& context, const BindingMatch& match) {
   const MediaBinding& binding = *match.binding;
-  return std::ranges::any_of(list_binding_streams(context.streams, binding), [&](const StreamHistory* other) {
+  const auto is_own_stream = [&](const StreamHistory* other) {
     return other != &context.stream && other->key.kind == StreamKind::kRtp &&
            binding.is_local(match.is_source ? other->key.source : other->key.destination) &&
            other->last_time > context.run_start + kTimeTolerance &&
            other->find_range(context.run_start).verdict.is_attributed_to(binding.call);
+  };
+  return find_or_compute(context.own_stream_cache, std::pair(&binding, match.is_source), [&] {
+    return std::ranges::any_of(list_binding_streams(context.streams, binding), is_own_stream);
   });
 }
 
@@ -72,7 +81,10 @@ bool is_port_shared(const RangeContext& context, const MediaBinding& binding) {
   if (!binding.has_local()) return false;
   return context.bindings.find_bindings(binding.local).size() > kMaxUnsharedCount ||
          context.streams.count_streams(binding.local) > kMaxUnsharedCount ||
-         has_interleaved_announcements(context, binding) || has_concurrent_outputs(context, binding.local);
+         find_or_compute(context.concurrent_output_cache, binding.local,
+                         [&] { return has_concurrent_outputs(context, binding.local); }) ||
+         find_or_compute(context.interleaving_cache, &binding,
+                         [&] { return has_interleaved_announcements(context, binding); });
 }
 
 Exclusivity revise_exclusivity(const RangeContext& context, const BindingMatches& matches,

@@ -294,14 +294,14 @@ bool EngineCore::admit_media(const StreamKey& key) {
     return exceeds_memory(percent, key.kind,
                           !stream || stream->counters.packet_count < kNewStreamPacketCount) ||
            log_.get_track_count() > log_format::kMaxTrackCount / 200 * percent ||
-           (!stream && !state_.streams.has_capacity(key, percent));
+           (!stream && !state_.streams.has_capacity(key, percent, state_.bindings));
   };
   if (!exceeds_limits(kUnmatchedPercent)) return true;
   const bool is_matched = filters_.is_matched(key);
   if (is_matched && !exceeds_limits(100)) return true;
   // Keep-alives of many clients fill the streams of one SIP port, which says nothing about other ports.
   if (!is_matched && key.kind != StreamKind::kRtp &&
-      !state_.streams.has_endpoint_capacity(key, kUnmatchedPercent)) {
+      !state_.streams.has_endpoint_capacity(key, kUnmatchedPercent, state_.bindings)) {
     for (const Endpoint& endpoint : {key.source, key.destination})
       discards_.add_discard(endpoint, {.range = {state_.now, state_.now + 1}});
     return false;
@@ -434,9 +434,6 @@ void EngineCore::add_peer_update(const pb::PeerUpdate& update) {
   if (state_.coverage.get_source_watermark(update.sender()) <
       std::min(update.previous_watermark(), downtime_end_))
     state_.output.state_start = downtime_end_;
-  if (update.role() != pb::PeerUpdate::MEDIA &&
-      state_.coverage.get_source_watermark(update.sender()) + kMinute < update.watermark())
-    state_.late_evidence_time = state_.now;
   state_.coverage.add_update(update);
   watermarks_.add_peer_update(update);
   members_.add_peer_update(update);

@@ -52,14 +52,19 @@ void StreamTable::remove_stream(Stream& stream) {
   stream = {};
 }
 
-bool StreamTable::has_capacity(const StreamKey& key, size_t percent) const {
-  return get_stream_count() * 100 < kMaxStreamCount * percent && has_endpoint_capacity(key, percent);
+bool StreamTable::has_capacity(const StreamKey& key, size_t percent, const BindingTable& bindings) const {
+  return get_stream_count() * 100 < kMaxStreamCount * percent &&
+         has_endpoint_capacity(key, percent, bindings);
 }
 
-bool StreamTable::has_endpoint_capacity(const StreamKey& key, size_t percent) const {
-  const size_t endpoint_stream_count =
-      std::max(find_slots(key.source).size(), find_slots(key.destination).size());
-  return endpoint_stream_count * 100 < kMaxStreamsPerEndpoint * percent;
+bool StreamTable::has_endpoint_capacity(const StreamKey& key, size_t percent,
+                                        const BindingTable& bindings) const {
+  return std::ranges::all_of(std::array{key.source, key.destination}, [&](const Endpoint& endpoint) {
+    const size_t binding_count =
+        bindings.find_bindings(endpoint).size() + bindings.find_peer_bindings(endpoint).size();
+    return find_slots(endpoint).size() * 100 <
+           (kMaxStreamsPerEndpoint + kStreamsPerEndpointBinding * binding_count) * percent;
+  });
 }
 
 Stream* StreamTable::find_stream(const StreamKey& key) {

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "attribution/binding_table.h"
 #include "correlate/stream.h"
 
 namespace callcap {
@@ -17,13 +18,15 @@ class StreamTable final : public StreamIndex {
 
   static constexpr size_t kMaxStreamCount = 400'000;
   static constexpr size_t kMaxStreamsPerEndpoint = 8192;
+  // Raises that limit: RTP and RTCP in both directions, twice for the streams that have just ended.
+  static constexpr size_t kStreamsPerEndpointBinding = 8;
 
   Stream& add_stream(const StreamKey& key);
   void remove_stream(Stream& stream);
   // False if add_stream(key) would exceed `percent` percent of a limit.
-  bool has_capacity(const StreamKey& key, size_t percent) const;
+  bool has_capacity(const StreamKey& key, size_t percent, const BindingTable& bindings) const;
   // Like has_capacity, for kMaxStreamsPerEndpoint only.
-  bool has_endpoint_capacity(const StreamKey& key, size_t percent) const;
+  bool has_endpoint_capacity(const StreamKey& key, size_t percent, const BindingTable& bindings) const;
 
   Stream* find_stream(const StreamKey& key);
   Stream* find_stream(StreamId id) { return is_valid(id) ? &streams_[id.index] : nullptr; }
