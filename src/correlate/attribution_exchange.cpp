@@ -12,6 +12,8 @@ using State = StreamRange::State;
 
 // An older RTP packet fits too large a share of all sequence numbers to identify a stream.
 constexpr Duration kMaxRequestAge = 10 * kSecond;
+// Of one withheld range. Every call on a shared port can be a candidate.
+constexpr int kMaxEarlyReceiptCount = 4;
 
 bool has_same_packet_headers(StreamKey left, const StreamKey& right) {
   left.sequence_space = right.sequence_space;
@@ -103,6 +105,13 @@ void Attributor::add_media_item(const std::string& sender, const pb::MediaItem& 
            discard.sender_hash == Discard::hash_sender(peer_key);
   };
   for (const pb::AttributedRange& range : item.attribution().ranges()) {
+    // A candidate has a gap here until its verdict arrives. Its receipt would be published later than the
+    // sender's expectation, so a call that is already sealed would briefly get another gap.
+    if (range.is_forwarded() && range.candidates_size() <= kMaxEarlyReceiptCount &&
+        range.start() >= state_.options.state_start && std::ranges::any_of(slots, has_peer_key)) {
+      for (const pb::LegId& leg : range.candidates())
+        set_receipt(state_.add_record(from_proto(leg), range.start()), get_receipt_key(peer_key));
+    }
     if (!range.has_leg() || range.is_shed()) continue;
     if (range.needs_receipt()) {
       // No binding of this call has installed a filter for the stream.
