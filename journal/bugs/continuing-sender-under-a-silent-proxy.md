@@ -12,3 +12,6 @@ unknown, and the end of the opposite direction stands for it. Withholding every 
 **Cost.** A stale sender is withheld while a proxy that could use its node is silent, and for good where that proxy lost signaling. A node with a stale sender asks idle proxies for one watermark per slice.
 
 **Not fixed.** The packets stay in the first call if they end within 0.2 s of it, or if its own proxy is silent and it had no opposite stream.
+
+**A wrong attempt.** When the proxy returned, the relay's expectation for a deferred copy was published before the receiver's receipt, which briefly gave a sealed call a `binding_not_delivered` gap. Receipts for
+all candidates of a withheld range ended that, but made the receiver a node of each, so its outages gave them gaps. Only the call that the sender had before now gets one.

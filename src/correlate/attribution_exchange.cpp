@@ -12,8 +12,6 @@ using State = StreamRange::State;
 
 // An older RTP packet fits too large a share of all sequence numbers to identify a stream.
 constexpr Duration kMaxRequestAge = 10 * kSecond;
-// Of one withheld range. Every call on a shared port can be a candidate.
-constexpr int kMaxEarlyReceiptCount = 4;
 
 bool has_same_packet_headers(StreamKey left, const StreamKey& right) {
   left.sequence_space = right.sequence_space;
@@ -68,6 +66,19 @@ StreamRange make_ambiguous_range(Timestamp start, const StreamRange& earlier, co
           .verdict = {ownership.kind, std::move(ownership.candidates)}};
 }
 
+// Returns the call of a sender that the withheld `range` copies, if only missing bindings keep its packets
+// from that call. Otherwise it returns null.
+const LegId* find_probable_owner(const StreamTable& streams, const StreamRange& range) {
+  const Stream* origin = range.origins.size() == 1 ? streams.find_stream(range.origins[0].stream) : nullptr;
+  if (!origin || range.verdict.is_attributed()) return nullptr;
+  const StreamRange& original = origin->find_range(range.start);
+  const std::vector<LegId>& candidates = original.verdict.candidates;
+  return original.previous_owner != LegId{} && original.verdict.has_unknown_candidate &&
+                 candidates.size() == 1
+             ? &candidates.front()
+             : nullptr;
+}
+
 }  // namespace
 
 void Attributor::add_media_item(const std::string& sender, const pb::MediaItem& item) {
@@ -105,13 +116,6 @@ void Attributor::add_media_item(const std::string& sender, const pb::MediaItem& 
            discard.sender_hash == Discard::hash_sender(peer_key);
   };
   for (const pb::AttributedRange& range : item.attribution().ranges()) {
-    // A candidate has a gap here until its verdict arrives. Its receipt would be published later than the
-    // sender's expectation, so a call that is already sealed would briefly get another gap.
-    if (range.is_forwarded() && range.candidates_size() <= kMaxEarlyReceiptCount &&
-        range.start() >= state_.options.state_start && std::ranges::any_of(slots, has_peer_key)) {
-      for (const pb::LegId& leg : range.candidates())
-        set_receipt(state_.add_record(from_proto(leg), range.start()), get_receipt_key(peer_key));
-    }
     if (!range.has_leg() || range.is_shed()) continue;
     if (range.needs_receipt()) {
       // No binding of this call has installed a filter for the stream.
@@ -243,6 +247,12 @@ void Attributor::send_attribution(const Stream& stream, size_t first_range_index
         shared_range = make_ambiguous_range(range.start, other_range, shared_range.value_or(range));
     }
     pb::AttributedRange& sent_range = *attribution.add_ranges() = to_proto(range);
+    // A receipt for the later verdict would be published after its expectation, which would briefly give a
+    // sealed call a gap. Until that verdict arrives, the call has a gap on the receiver as a candidate.
+    if (const LegId* leg = find_probable_owner(state_.streams, range)) {
+      *sent_range.mutable_leg() = to_proto(*leg);
+      sent_range.set_needs_receipt(true);
+    }
     // This replaces the kind, and keeps the leg for the receipt.
     if (shared_range) sent_range.MergeFrom(to_proto(*shared_range));
   }
