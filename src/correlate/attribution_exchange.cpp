@@ -66,6 +66,19 @@ StreamRange make_ambiguous_range(Timestamp start, const StreamRange& earlier, co
           .verdict = {ownership.kind, std::move(ownership.candidates)}};
 }
 
+// Returns the call of a sender that the withheld `range` copies, if only missing bindings keep its packets
+// from that call. Otherwise it returns null.
+const LegId* find_probable_owner(const StreamTable& streams, const StreamRange& range) {
+  const Stream* origin = range.origins.size() == 1 ? streams.find_stream(range.origins[0].stream) : nullptr;
+  if (!origin || range.verdict.is_attributed()) return nullptr;
+  const StreamRange& original = origin->find_range(range.start);
+  const std::vector<LegId>& candidates = original.verdict.candidates;
+  return original.previous_owner != LegId{} && original.verdict.has_unknown_candidate &&
+                 candidates.size() == 1
+             ? &candidates.front()
+             : nullptr;
+}
+
 }  // namespace
 
 void Attributor::add_media_item(const std::string& sender, const pb::MediaItem& item) {
@@ -234,6 +247,12 @@ void Attributor::send_attribution(const Stream& stream, size_t first_range_index
         shared_range = make_ambiguous_range(range.start, other_range, shared_range.value_or(range));
     }
     pb::AttributedRange& sent_range = *attribution.add_ranges() = to_proto(range);
+    // A receipt for the later verdict would be published after its expectation, which would briefly give a
+    // sealed call a gap. Until that verdict arrives, the call has a gap on the receiver as a candidate.
+    if (const LegId* leg = find_probable_owner(state_.streams, range)) {
+      *sent_range.mutable_leg() = to_proto(*leg);
+      sent_range.set_needs_receipt(true);
+    }
     // This replaces the kind, and keeps the leg for the receipt.
     if (shared_range) sent_range.MergeFrom(to_proto(*shared_range));
   }
