@@ -6,15 +6,15 @@ Each file records one design decision: the problem, the options with their numbe
 
 | Part | Files |
 |---|---|
-| Capture and overload | [The capture hook](capture-hook.md); [Capture log I/O and batch interval](capture-log-io.md); [A checkpoint schema that can evolve](checkpoint-schema.md); [Early refusal](early-refusal.md); [The engine's packet path](engine-packet-path.md); [Recovery from full disks](full-disks.md); [Overload, checkpoints and the rings](overload-and-checkpoints.md); [Old systems and mirror ports](platforms.md); [One relay's capacity](relay-capacity.md); [Slow mirrors and recovery after a reboot](slow-mirrors.md); [Sniffer recovery](sniffer-recovery.md); [Traffic that the decoder does not know](undecoded-traffic.md) |
-| Signaling and links | [Which records of a Call-ID and From tag are one call](call-instances.md); [The end of a call that no node remembers](calls-without-state.md); [Finding the node that has a Call-ID](directory.md); [A HEP sender is on time or in an outage](hep-outages.md); [Which evidence links two legs](link-evidence.md); [Linking legs by their media](media-links.md); [Evidence for links and relay commands](signaling-evidence.md); [The capacity of one proxy](proxy-capacity.md); [Signaling tracker](signaling-tracker.md); [Moves of a SIP address](sip-address-moves.md); [Audit against specifications and real equipment](specification-audit.md); [Decrypting SIP over TLS](tls-decryption.md); [Transfers that no single node sees](transfers.md); [Captures that lack packets and report no loss](unreported-losses.md) |
-| Media attribution | [Address ownership](address-ownership.md); [Attribution by elimination](attribution-by-elimination.md); [Evidence on contested ports](contested-ports.md); [Scope of a failure](failure-scope.md); [Calls with identical RTP](identical-rtp.md); [Late evidence](late-evidence.md); [Media that awaits a node for hours](long-partitions.md); [Media attribution](media-attribution.md); [Withheld packets](withheld-packets.md) |
-| Storage | [Audits by digest](audit-digests.md); [The block codec](block-codec.md); [Block format 3](block-format-3.md); [The carrier mix, and what the block codec should do with it](carrier-mix.md); [Moving each payload once](data-path.md); [Derived payloads](derived-payloads.md); [Mirroring against erasure coding](erasure-coding.md); [The models of block format 2](g711-models.md); [Local parity groups](local-parity-groups.md); [Separate retention for payloads, RTP headers and signaling](media-retention.md); [Encoding on the relay's mirror](mirror-encoder.md); [Segments in an object store](object-store.md); [The size of a segment whose writer failed](segment-recovery.md); [Several disks per node](storage-servers.md) |
-| Index, seals and deletion | [Call records and rollups](call-records.md); [Deletion and keep with late records](deletion-and-keep.md); [Other nodes keep a deletion log](deletion-log.md); [A lookup seals a clean end](early-seals.md); [Each replica chooses its own witnesses](fixed-witnesses.md); [The index at a node's full size](index-at-size.md); [Ordering coverage behind records](index-coverage.md); [Bytes per call in the index](index-bytes.md); [Copying the index to an empty disk](index-copy.md); [How an index replica stores a call](index-storage.md); [A deletion refuses a kept call](keep-and-delete.md); [Monotonic lookups](monotonic-lookups.md); [Possible gaps](possible-gaps.md); [Sealing after compaction, not before](seal-after-compaction.md); [The index keeps 64 shards](shard-count.md); [Sealing and availability across shard moves](shard-moves.md); [When a restarted replica may count](stale-replicas.md); [Unconfirmed seals](unconfirmed-seals.md); [Erasure of withheld packets](withheld-erasure.md) |
-| Cluster and operations | [One timeline, applied at capture](cluster-time.md); [Time by majority, and retention by elapsed time](cluster-time-majority.md); [Installation and operating procedures](deployment.md); [Enrolment and renewal](enrolment.md); [Requests and control bytes per node, from 100 to 1,000 nodes](fleet-requests.md); [Maintenance and status in a fleet](maintenance.md); [Recording rules](recording-rules.md); [Cost per node from 20 to 1,000 nodes](scaling.md); [Single sign-on](single-sign-on.md); [Running across data centres](sites.md); [Holds and erasure by number](subscriber-actions.md); [RPC transport: gRPC or a plain TLS stream](transport.md) |
+| Capture and overload | [The capture hook](capture-hook.md); [Capture log I/O and batch interval](capture-log-io.md); [A checkpoint schema that can evolve](checkpoint-schema.md); [Early refusal](early-refusal.md); [The engine's packet path](engine-packet-path.md); [Recovery from full disks](full-disks.md); [Overload, checkpoints and the rings](overload-and-checkpoints.md); [Old systems and mirror ports](platforms.md); [One relay's capacity](relay-capacity.md); [Slow mirrors and recovery after a reboot](slow-mirrors.md); [Sniffer recovery](sniffer-recovery.md); [Traffic that the decoder does not know](undecoded-traffic.md); [Recovery of the write path takes only spare capacity](bounded-recovery.md); [Where the disk key is kept](disk-key-file.md) |
+| Signaling and links | [Which records of a Call-ID and From tag are one call](call-instances.md); [The end of a call that no node remembers](calls-without-state.md); [Finding the node that has a Call-ID](directory.md); [A HEP sender is on time or in an outage](hep-outages.md); [Which evidence links two legs](link-evidence.md); [Linking legs by their media](media-links.md); [Evidence for links and relay commands](signaling-evidence.md); [The capacity of one proxy](proxy-capacity.md); [Signaling tracker](signaling-tracker.md); [Moves of a SIP address](sip-address-moves.md); [Audit against specifications and real equipment](specification-audit.md); [Decrypting SIP over TLS](tls-decryption.md); [Transfers that no single node sees](transfers.md); [Captures that lack packets and report no loss](unreported-losses.md); [Which calls an undecrypted TLS record concerns](tls-dialog-routes.md) |
+| Media attribution | [Address ownership](address-ownership.md); [Attribution by elimination](attribution-by-elimination.md); [Evidence on contested ports](contested-ports.md); [Scope of a failure](failure-scope.md); [Calls with identical RTP](identical-rtp.md); [Late evidence](late-evidence.md); [Media that awaits a node for hours](long-partitions.md); [Media attribution](media-attribution.md); [Withheld packets](withheld-packets.md); [When an undecided range is evaluated](evaluation-schedule.md) |
+| Storage | [Audits by digest](audit-digests.md); [The block codec](block-codec.md); [Block format 3](block-format-3.md); [The carrier mix, and what the block codec should do with it](carrier-mix.md); [Moving each payload once](data-path.md); [Derived payloads](derived-payloads.md); [Mirroring against erasure coding](erasure-coding.md); [The models of block format 2](g711-models.md); [Local parity groups](local-parity-groups.md); [Separate retention for payloads, RTP headers and signaling](media-retention.md); [Encoding on the relay's mirror](mirror-encoder.md); [Segments in an object store](object-store.md); [The size of a segment whose writer failed](segment-recovery.md); [Several disks per node](storage-servers.md); [Who knows that a holder is complete](confirmed-holders.md); [Every step that deletes stored data](deleting-steps.md) |
+| Index, seals and deletion | [Call records and rollups](call-records.md); [Deletion and keep with late records](deletion-and-keep.md); [Other nodes keep a deletion log](deletion-log.md); [A lookup seals a clean end](early-seals.md); [Each replica chooses its own witnesses](fixed-witnesses.md); [The index at a node's full size](index-at-size.md); [Ordering coverage behind records](index-coverage.md); [Bytes per call in the index](index-bytes.md); [Copying the index to an empty disk](index-copy.md); [How an index replica stores a call](index-storage.md); [A deletion refuses a kept call](keep-and-delete.md); [Monotonic lookups](monotonic-lookups.md); [Possible gaps](possible-gaps.md); [Sealing after compaction, not before](seal-after-compaction.md); [The index keeps 64 shards](shard-count.md); [Sealing and availability across shard moves](shard-moves.md); [When a restarted replica may count](stale-replicas.md); [Unconfirmed seals](unconfirmed-seals.md); [Erasure of withheld packets](withheld-erasure.md); [An early seal stores no packet](early-seals-without-copies.md); [Holds, rules and erasures in the deletion log](logged-catalog.md); [When two numbers are one subscriber](subscriber-identity.md) |
+| Cluster and operations | [One timeline, applied at capture](cluster-time.md); [Time by majority, and retention by elapsed time](cluster-time-majority.md); [Installation and operating procedures](deployment.md); [Enrolment and renewal](enrolment.md); [Requests and control bytes per node, from 100 to 1,000 nodes](fleet-requests.md); [Maintenance and status in a fleet](maintenance.md); [Recording rules](recording-rules.md); [Cost per node from 20 to 1,000 nodes](scaling.md); [Single sign-on](single-sign-on.md); [Running across data centres](sites.md); [Holds and erasure by number](subscriber-actions.md); [RPC transport: gRPC or a plain TLS stream](transport.md); [What a node must know before it stores a payload](recording-evidence.md) |
 | Dumps, findings and search | [Connections to the API](api-connections.md); [Merging observations in causal order](causal-merge.md); [Why fetches were slow on 400 machines](download-size.md); [AMR, further SRTP forms, T.38 and tunnel interfaces](fax-and-mobile-media.md); [The fetch path](fetch-path.md); [Findings from stream statistics](findings.md); [Searching for any form of a number](number-search.md); [Search by a peer's own attempts](peer-search.md); [Quality in windows](quality-windows.md); [Memory and I/O in split](split-io.md) |
 | Measurements | [Baseline](baseline.md); [CPU of per-call and fixed work](control-plane-cpu.md); [What the correctness fixes cost](cost-of-the-fixes.md); [CPU per observation](cpu-per-observation.md); [The figures of release 0.3.0](figures-of-0.3.0.md); [Figures of release 0.4.0](figures-of-0.4.0.md); [The test on 400 machines](fleet-test.md); [CPU of the index, and the fixed cost of a node](index-cpu.md); [The cost of the capture log](log-cost.md); [CPU of the store role](store-cpu.md); [Final checks of release 0.5.0](final-checks.md); [Where the time goes on 400 machines](where-the-time-goes.md) |
-| Tests and reviews | [Independent audit](audit.md); [A judge with real software](carrier-test.md); [Fifth review of changed tests and checkers](fifth-test-review.md); [First independent check of the promises](first-promise-check.md); [A deployment and a ticket from the manual alone](new-user.md); [Fourth review of changed tests and checkers](fourth-test-review.md); [Testing in the layout that a carrier deploys](least-privilege-layout.md); [Live faults](live-faults.md); [The length of the manual](manual.md); [Exceptions to the promises](promise-exceptions.md); [Review of relaxed checks](relaxed-checks.md); [Reviews of the releases](release-review.md); [Checks repeated on f9ceb89](repeated-checks.md); [Second independent check of the promises](second-promise-check.md); [Second review of changed tests and checkers](second-test-review.md); [What the simulation found](simulation.md); [The order of the test stages](test-stages.md); [Third review of changed tests and checkers](third-test-review.md); [Traffic generator and checker](traffic-generator.md) |
+| Tests and reviews | [Independent audit](audit.md); [A judge with real software](carrier-test.md); [Fifth review of changed tests and checkers](fifth-test-review.md); [First independent check of the promises](first-promise-check.md); [A deployment and a ticket from the manual alone](new-user.md); [Fourth review of changed tests and checkers](fourth-test-review.md); [Testing in the layout that a carrier deploys](least-privilege-layout.md); [Live faults](live-faults.md); [The length of the manual](manual.md); [Exceptions to the promises](promise-exceptions.md); [Review of relaxed checks](relaxed-checks.md); [Reviews of the releases](release-review.md); [Checks repeated on f9ceb89](repeated-checks.md); [Second independent check of the promises](second-promise-check.md); [Second review of changed tests and checkers](second-test-review.md); [What the simulation found](simulation.md); [The order of the test stages](test-stages.md); [Third review of changed tests and checkers](third-test-review.md); [Traffic generator and checker](traffic-generator.md); [Checking against real send times, and other repairs of the checks](send-times.md); [Sixth review of changed tests and checkers](sixth-test-review.md) |
 
 ## Bugs by cause
 
@@ -46,6 +46,7 @@ The groups are model-labelled, by the terms in each file's name.
 - [hep-without-sip-stops-copying](bugs/hep-without-sip-stops-copying.md)
 - [hidden-hep-delay](bugs/hidden-hep-delay.md)
 - [icmp-quotes-hep-rtp](bugs/icmp-quotes-hep-rtp.md)
+- [key-log-truncation-loses-calls](bugs/key-log-truncation-loses-calls.md)
 - [late-dtls-retransmission](bugs/late-dtls-retransmission.md)
 - [late-hep-failover-without-header](bugs/late-hep-failover-without-header.md)
 - [late-hep-false-encrypted-gap](bugs/late-hep-false-encrypted-gap.md)
@@ -72,7 +73,9 @@ The groups are model-labelled, by the terms in each file's name.
 - [slow-hep-clock-takes-early-packets](bugs/slow-hep-clock-takes-early-packets.md)
 - [slow-hep-clock-takes-previous-call](bugs/slow-hep-clock-takes-previous-call.md)
 - [tls-caller-listed-as-rejected](bugs/tls-caller-listed-as-rejected.md)
+- [tls-dialog-from-second-host](bugs/tls-dialog-from-second-host.md)
 - [tls-media-on-another-node](bugs/tls-media-on-another-node.md)
+- [tls-reordered-records-lose-message](bugs/tls-reordered-records-lose-message.md)
 - [tls-to-b2bua-loses-gap](bugs/tls-to-b2bua-loses-gap.md)
 - [topology-hiding-tls-no-gap](bugs/topology-hiding-tls-no-gap.md)
 - [transaction-without-any-hep-copy](bugs/transaction-without-any-hep-copy.md)
@@ -95,17 +98,22 @@ The groups are model-labelled, by the terms in each file's name.
 - [deleted-call-returns-as-shed](bugs/deleted-call-returns-as-shed.md)
 - [deleted-call-unavailable-after-loss](bugs/deleted-call-unavailable-after-loss.md)
 - [deleted-id-resolves-to-other-call](bugs/deleted-id-resolves-to-other-call.md)
-- [deleted-kept-call-returns-in-shard-move](bugs/deleted-kept-call-returns-in-shard-move.md)
 - [deleted-kept-call-returns](bugs/deleted-kept-call-returns.md)
+- [deleted-kept-call-returns-in-shard-move](bugs/deleted-kept-call-returns-in-shard-move.md)
 - [deleted-numbers-on-former-replica](bugs/deleted-numbers-on-former-replica.md)
 - [deleted-numbers-return-to-former-replica](bugs/deleted-numbers-return-to-former-replica.md)
 - [deleted-numbers-stay-after-shard-move](bugs/deleted-numbers-stay-after-shard-move.md)
 - [deletion-erases-call-without-invite](bugs/deletion-erases-call-without-invite.md)
 - [deletion-erases-next-call](bugs/deletion-erases-next-call.md)
+- [early-seal-ignores-silent-node](bugs/early-seal-ignores-silent-node.md)
+- [erasure-finishes-before-restore](bugs/erasure-finishes-before-restore.md)
+- [erasure-ignores-its-preview](bugs/erasure-ignores-its-preview.md)
 - [expired-call-leaks-into-reuse](bugs/expired-call-leaks-into-reuse.md)
 - [expired-call-reopens](bugs/expired-call-reopens.md)
 - [expired-calls-return-after-upgrade](bugs/expired-calls-return-after-upgrade.md)
+- [first-api-node-blocks-holds](bugs/first-api-node-blocks-holds.md)
 - [former-replica-erases-kept-calls](bugs/former-replica-erases-kept-calls.md)
+- [holds-read-before-the-action](bugs/holds-read-before-the-action.md)
 - [keep-lost-after-restart](bugs/keep-lost-after-restart.md)
 - [kept-call-missing-from-search](bugs/kept-call-missing-from-search.md)
 - [kept-space-never-freed](bugs/kept-space-never-freed.md)
@@ -116,16 +124,22 @@ The groups are model-labelled, by the terms in each file's name.
 - [late-refusal-revives-deleted-call](bugs/late-refusal-revives-deleted-call.md)
 - [late-request-revives-deleted-call](bugs/late-request-revives-deleted-call.md)
 - [leg-linked-after-retention](bugs/leg-linked-after-retention.md)
+- [lookup-changes-final-dump](bugs/lookup-changes-final-dump.md)
 - [lost-kept-call-not-found](bugs/lost-kept-call-not-found.md)
 - [media-expiry-gives-wrong-packet-count](bugs/media-expiry-gives-wrong-packet-count.md)
 - [mgcp-gateway-deletes-connection](bugs/mgcp-gateway-deletes-connection.md)
 - [mgcp-wildcard-delete](bugs/mgcp-wildcard-delete.md)
 - [not-found-overstates-retention](bugs/not-found-overstates-retention.md)
+- [number-selects-another-subscriber](bugs/number-selects-another-subscriber.md)
 - [previous-release-deletes-copies](bugs/previous-release-deletes-copies.md)
 - [purge-lost-in-restart](bugs/purge-lost-in-restart.md)
+- [question-outlasts-deletion](bugs/question-outlasts-deletion.md)
+- [raised-retention-revives-call-records](bugs/raised-retention-revives-call-records.md)
 - [raised-retention-unreadable-segments](bugs/raised-retention-unreadable-segments.md)
+- [released-call-outlasts-its-retention](bugs/released-call-outlasts-its-retention.md)
 - [repeated-keep-makes-call-unreadable](bugs/repeated-keep-makes-call-unreadable.md)
 - [replaces-with-kept-call-id](bugs/replaces-with-kept-call-id.md)
+- [request-confirmed-without-observers](bugs/request-confirmed-without-observers.md)
 - [restore-overstates-retention](bugs/restore-overstates-retention.md)
 - [restore-revives-expired-calls](bugs/restore-revives-expired-calls.md)
 - [retention-mismatch-unreported](bugs/retention-mismatch-unreported.md)
@@ -166,15 +180,21 @@ The groups are model-labelled, by the terms in each file's name.
 - [held-music-mixed-into-party](bugs/held-music-mixed-into-party.md)
 - [hold-with-recorder-false-one-way](bugs/hold-with-recorder-false-one-way.md)
 - [icmp-finding-names-receiver](bugs/icmp-finding-names-receiver.md)
+- [late-link-stores-audio](bugs/late-link-stores-audio.md)
 - [late-rtp-counts-as-loss](bugs/late-rtp-counts-as-loss.md)
 - [long-consultation-hides-one-way](bugs/long-consultation-hides-one-way.md)
 - [long-outage-has-no-finding](bugs/long-outage-has-no-finding.md)
 - [media-path-misleads](bugs/media-path-misleads.md)
+- [moved-node-forgets-its-rules](bugs/moved-node-forgets-its-rules.md)
 - [music-server-false-one-way](bugs/music-server-false-one-way.md)
 - [music-server-with-latching-packets](bugs/music-server-with-latching-packets.md)
 - [non-audio-packets-hide-one-way](bugs/non-audio-packets-hide-one-way.md)
 - [optional-srtp-off-silences-audio](bugs/optional-srtp-off-silences-audio.md)
 - [optional-srtp-plays-ciphertext](bugs/optional-srtp-plays-ciphertext.md)
+- [outage-ignores-retention-rule](bugs/outage-ignores-retention-rule.md)
+- [pause-misses-listed-digits](bugs/pause-misses-listed-digits.md)
+- [pause-misses-other-nodes](bugs/pause-misses-other-nodes.md)
+- [prefix-escapes-rule](bugs/prefix-escapes-rule.md)
 - [proxy-outage-gives-findings-after-bye](bugs/proxy-outage-gives-findings-after-bye.md)
 - [queue-hides-unforwarded-media](bugs/queue-hides-unforwarded-media.md)
 - [recorder-makes-party-music-server](bugs/recorder-makes-party-music-server.md)
@@ -182,24 +202,30 @@ The groups are model-labelled, by the terms in each file's name.
 - [red-dtmf-counts-as-audio](bugs/red-dtmf-counts-as-audio.md)
 - [refer-without-hold-false-one-way](bugs/refer-without-hold-false-one-way.md)
 - [relay-rtcp-blames-srtp-party](bugs/relay-rtcp-blames-srtp-party.md)
+- [repeated-response-pause-ignored](bugs/repeated-response-pause-ignored.md)
+- [restart-misses-pause](bugs/restart-misses-pause.md)
 - [ringing-target-false-one-way](bugs/ringing-target-false-one-way.md)
 - [rtcp-bye-blames-srtp-party](bugs/rtcp-bye-blames-srtp-party.md)
+- [rules-drop-unselected-content](bugs/rules-drop-unselected-content.md)
 - [search-full-width-digits](bugs/search-full-width-digits.md)
 - [shared-sequence-false-one-way](bugs/shared-sequence-false-one-way.md)
 - [silent-transfer-target-is-recorder](bugs/silent-transfer-target-is-recorder.md)
 - [srtcp-one-way-audio-missed](bugs/srtcp-one-way-audio-missed.md)
 - [takeover-hides-one-way-audio](bugs/takeover-hides-one-way-audio.md)
 - [transcoder-triples-dtmf](bugs/transcoder-triples-dtmf.md)
+- [transfer-by-silent-node](bugs/transfer-by-silent-node.md)
 - [transferred-call-false-one-way](bugs/transferred-call-false-one-way.md)
-- [transparent-b2bua-false-one-way-remains](bugs/transparent-b2bua-false-one-way-remains.md)
 - [transparent-b2bua-false-one-way](bugs/transparent-b2bua-false-one-way.md)
+- [transparent-b2bua-false-one-way-remains](bugs/transparent-b2bua-false-one-way-remains.md)
 - [undecodable-audio-is-silence](bugs/undecodable-audio-is-silence.md)
+- [unlinked-leg-loses-unexcluded-audio](bugs/unlinked-leg-loses-unexcluded-audio.md)
 - [unlinked-recorder-hides-unforwarded-audio](bugs/unlinked-recorder-hides-unforwarded-audio.md)
 - [wav-after-transfer-with-late-transferor](bugs/wav-after-transfer-with-late-transferor.md)
 - [wav-timestamp-jump-shifts-channel](bugs/wav-timestamp-jump-shifts-channel.md)
 
 ### Input and output of the commands, API and page
 
+- [authority-checked-once](bugs/authority-checked-once.md)
 - [check-matches-missed-copy](bugs/check-matches-missed-copy.md)
 - [check-selects-earlier-call](bugs/check-selects-earlier-call.md)
 - [concurrent-large-fetches](bugs/concurrent-large-fetches.md)
@@ -223,6 +249,7 @@ The groups are model-labelled, by the terms in each file's name.
 - [page-misleading-text](bugs/page-misleading-text.md)
 - [page-omits-details](bugs/page-omits-details.md)
 - [page-plays-another-call](bugs/page-plays-another-call.md)
+- [page-repeats-click-and-old-choices](bugs/page-repeats-click-and-old-choices.md)
 - [page-undoes-privacy-choices](bugs/page-undoes-privacy-choices.md)
 - [page-worst-false](bugs/page-worst-false.md)
 - [paged-search-lists-call-twice](bugs/paged-search-lists-call-twice.md)
@@ -242,6 +269,7 @@ The groups are model-labelled, by the terms in each file's name.
 - [search-query-with-parameters](bugs/search-query-with-parameters.md)
 - [search-start-after-missed-invite](bugs/search-start-after-missed-invite.md)
 - [search-stored-number-suffix](bugs/search-stored-number-suffix.md)
+- [session-named-by-editable-claims](bugs/session-named-by-editable-claims.md)
 - [signaling-scope-shows-credentials](bugs/signaling-scope-shows-credentials.md)
 - [slow-reader-disconnected](bugs/slow-reader-disconnected.md)
 - [split-interface-file-ends-early](bugs/split-interface-file-ends-early.md)
@@ -250,6 +278,7 @@ The groups are model-labelled, by the terms in each file's name.
 - [time-zone-memory-growth](bugs/time-zone-memory-growth.md)
 - [unaudited-views](bugs/unaudited-views.md)
 - [unknown-parameter-ignored](bugs/unknown-parameter-ignored.md)
+- [waiting-fetch-exits-or-sleeps](bugs/waiting-fetch-exits-or-sleeps.md)
 
 ### Replicas, disks and membership that change or return
 
@@ -258,12 +287,15 @@ The groups are model-labelled, by the terms in each file's name.
 - [adopted-orphan-removed](bugs/adopted-orphan-removed.md)
 - [all-replicas-old-disks](bugs/all-replicas-old-disks.md)
 - [backup-after-loss-clears-it](bugs/backup-after-loss-clears-it.md)
+- [backup-of-partial-replica](bugs/backup-of-partial-replica.md)
 - [catalog-damage-unreported](bugs/catalog-damage-unreported.md)
 - [catalog-entry-not-rebuilt](bugs/catalog-entry-not-rebuilt.md)
+- [copied-disk-counts-as-complete](bugs/copied-disk-counts-as-complete.md)
 - [d2-stale-quorum](bugs/d2-stale-quorum.md)
 - [dead-disk-reported-healthy](bugs/dead-disk-reported-healthy.md)
 - [dead-domain-counts-as-space](bugs/dead-domain-counts-as-space.md)
 - [dead-node-raises-no-alert](bugs/dead-node-raises-no-alert.md)
+- [decoded-content-is-not-verified](bugs/decoded-content-is-not-verified.md)
 - [decommission-drops-last-seconds](bugs/decommission-drops-last-seconds.md)
 - [decommission-during-calls](bugs/decommission-during-calls.md)
 - [decommission-empties-segments](bugs/decommission-empties-segments.md)
@@ -274,6 +306,7 @@ The groups are model-labelled, by the terms in each file's name.
 - [disk-einval-refuses-fragments](bugs/disk-einval-refuses-fragments.md)
 - [disk-stall-hides-address](bugs/disk-stall-hides-address.md)
 - [domain-disk-stall-stops-storage](bugs/domain-disk-stall-stops-storage.md)
+- [earlier-disks-lose-holds-and-rules](bugs/earlier-disks-lose-holds-and-rules.md)
 - [empty-disk-without-etcd](bugs/empty-disk-without-etcd.md)
 - [empty-index-nodes-save-short-horizon](bugs/empty-index-nodes-save-short-horizon.md)
 - [empty-index-starts-first](bugs/empty-index-starts-first.md)
@@ -299,19 +332,29 @@ The groups are model-labelled, by the terms in each file's name.
 - [journal-tail-damage-unreported](bugs/journal-tail-damage-unreported.md)
 - [late-witness-seal-hides-loss](bugs/late-witness-seal-hides-loss.md)
 - [latin1-failure-domain](bugs/latin1-failure-domain.md)
+- [linked-directory-deletes-chunks](bugs/linked-directory-deletes-chunks.md)
 - [lost-journal-keeps-repair-cursors](bugs/lost-journal-keeps-repair-cursors.md)
+- [maintenance-counts-swapped-disk](bugs/maintenance-counts-swapped-disk.md)
+- [maintenance-counts-unconfirmed-chunks](bugs/maintenance-counts-unconfirmed-chunks.md)
+- [maintenance-ignores-stalled-disk](bugs/maintenance-ignores-stalled-disk.md)
+- [maintenance-ignores-witnesses](bugs/maintenance-ignores-witnesses.md)
 - [membership-change-gives-failover-gaps](bugs/membership-change-gives-failover-gaps.md)
 - [membership-test-reads-status-too-early](bugs/membership-test-reads-status-too-early.md)
 - [minority-clocks-move-cluster-time](bugs/minority-clocks-move-cluster-time.md)
 - [mirror-log-fills-disks](bugs/mirror-log-fills-disks.md)
 - [mirror-session-crash](bugs/mirror-session-crash.md)
 - [modification-goes-to-decommissioned-node](bugs/modification-goes-to-decommissioned-node.md)
+- [moved-calls-unreadable-without-alert](bugs/moved-calls-unreadable-without-alert.md)
 - [moved-segment-after-restore](bugs/moved-segment-after-restore.md)
+- [new-ca-cuts-nodes-off-etcd](bugs/new-ca-cuts-nodes-off-etcd.md)
+- [new-ca-voids-deletion-log](bugs/new-ca-voids-deletion-log.md)
 - [new-calls-unreadable-after-restore](bugs/new-calls-unreadable-after-restore.md)
+- [new-certificate-changes-disk-key](bugs/new-certificate-changes-disk-key.md)
 - [newest-journal-file-missing](bugs/newest-journal-file-missing.md)
 - [open-segment-loss-unreported](bugs/open-segment-loss-unreported.md)
 - [other-cluster-key](bugs/other-cluster-key.md)
 - [other-clusters-backup-accepted](bugs/other-clusters-backup-accepted.md)
+- [provider-trust-and-join-backup](bugs/provider-trust-and-join-backup.md)
 - [reboot-sheds-with-nearly-full-disk](bugs/reboot-sheds-with-nearly-full-disk.md)
 - [renamed-node-stops-shard-moves](bugs/renamed-node-stops-shard-moves.md)
 - [repair-waits-for-doubtful-stripe](bugs/repair-waits-for-doubtful-stripe.md)
@@ -320,6 +363,7 @@ The groups are model-labelled, by the terms in each file's name.
 - [restore-hides-sealed-calls](bugs/restore-hides-sealed-calls.md)
 - [role-change-removes-gaps](bugs/role-change-removes-gaps.md)
 - [second-salvage-repeats-loss](bugs/second-salvage-repeats-loss.md)
+- [shared-bucket-deletes-other-installation](bugs/shared-bucket-deletes-other-installation.md)
 - [silent-domain-delays-fragments](bugs/silent-domain-delays-fragments.md)
 - [sipfrag-after-lost-segment](bugs/sipfrag-after-lost-segment.md)
 - [slow-mirror-loses-state](bugs/slow-mirror-loses-state.md)
@@ -338,6 +382,7 @@ The groups are model-labelled, by the terms in each file's name.
 - [standalone-old-index-unreported](bugs/standalone-old-index-unreported.md)
 - [standalone-time-file-lost](bugs/standalone-time-file-lost.md)
 - [takeover-waits-for-failed-domain](bugs/takeover-waits-for-failed-domain.md)
+- [template-unit-prevents-renewal](bugs/template-unit-prevents-renewal.md)
 - [two-decommissioned-replicas](bugs/two-decommissioned-replicas.md)
 - [two-domains-with-space](bugs/two-domains-with-space.md)
 - [two-lost-replicas-add-gap](bugs/two-lost-replicas-add-gap.md)
@@ -356,12 +401,21 @@ The groups are model-labelled, by the terms in each file's name.
 
 ### Overload and limits
 
+- [checkpoint-exposes-mirrored-log](bugs/checkpoint-exposes-mirrored-log.md)
+- [crowded-key-hides-parent](bugs/crowded-key-hides-parent.md)
 - [emfile-detaches-hook](bugs/emfile-detaches-hook.md)
 - [flood-damages-admitted-calls](bugs/flood-damages-admitted-calls.md)
+- [fragment-retries-collapse-stores](bugs/fragment-retries-collapse-stores.md)
+- [full-row-hides-sealed-calls](bugs/full-row-hides-sealed-calls.md)
+- [large-call-delays-all-seals](bugs/large-call-delays-all-seals.md)
 - [late-refusal-widens-gaps](bugs/late-refusal-widens-gaps.md)
+- [leg-limit-hides-search-page](bugs/leg-limit-hides-search-page.md)
 - [leg-table-full](bugs/leg-table-full.md)
 - [memory-budget-drops-admitted](bugs/memory-budget-drops-admitted.md)
 - [memory-does-not-level-off](bugs/memory-does-not-level-off.md)
+- [mirror-replacements-collapse-disks](bugs/mirror-replacements-collapse-disks.md)
+- [one-remote-port-filled-its-stream-limit](bugs/one-remote-port-filled-its-stream-limit.md)
+- [overloaded-stores-shed-nothing](bugs/overloaded-stores-shed-nothing.md)
 - [oversized-block-stalls-sniffer](bugs/oversized-block-stalls-sniffer.md)
 - [partial-shedding](bugs/partial-shedding.md)
 - [pause-sheds-calls](bugs/pause-sheds-calls.md)
@@ -373,6 +427,7 @@ The groups are model-labelled, by the terms in each file's name.
 - [shed-call-taken-for-transcoded-copy](bugs/shed-call-taken-for-transcoded-copy.md)
 - [shed-leg-is-a-call-of-its-own](bugs/shed-leg-is-a-call-of-its-own.md)
 - [shedding-never-ends](bugs/shedding-never-ends.md)
+- [undecided-streams-saturated-a-relay](bugs/undecided-streams-saturated-a-relay.md)
 - [unrelated-udp-sheds-calls](bugs/unrelated-udp-sheds-calls.md)
 
 ### Addresses that move, float or have no owner
@@ -418,6 +473,7 @@ The groups are model-labelled, by the terms in each file's name.
 - [constant-header-one-other-call](bugs/constant-header-one-other-call.md)
 - [constant-header-same-callee](bugs/constant-header-same-callee.md)
 - [constant-header-with-common-number](bugs/constant-header-with-common-number.md)
+- [dialer-customers-share-a-dump](bugs/dialer-customers-share-a-dump.md)
 - [failover-unlinked-after-outage](bugs/failover-unlinked-after-outage.md)
 - [late-link-reorders-ties](bugs/late-link-reorders-ties.md)
 - [legs-stay-apart](bugs/legs-stay-apart.md)
@@ -433,6 +489,7 @@ The groups are model-labelled, by the terms in each file's name.
 - [replaces-through-other-proxy](bugs/replaces-through-other-proxy.md)
 - [response-before-child-invite](bugs/response-before-child-invite.md)
 - [returned-leg-after-long-outage](bugs/returned-leg-after-long-outage.md)
+- [short-call-merges-with-next](bugs/short-call-merges-with-next.md)
 - [spiral-after-answer](bugs/spiral-after-answer.md)
 - [spiral-between-two-hosts](bugs/spiral-between-two-hosts.md)
 - [transparent-b2bua-bye](bugs/transparent-b2bua-bye.md)
@@ -469,6 +526,7 @@ The groups are model-labelled, by the terms in each file's name.
 - [retry-after-callee-update-splits-call](bugs/retry-after-callee-update-splits-call.md)
 - [retry-after-early-update-splits-call](bugs/retry-after-early-update-splits-call.md)
 - [retry-with-to-tag](bugs/retry-with-to-tag.md)
+- [reused-relay-call-id](bugs/reused-relay-call-id.md)
 - [same-call-id-and-branch-next-call](bugs/same-call-id-and-branch-next-call.md)
 - [sctp-restart-same-tsn](bugs/sctp-restart-same-tsn.md)
 - [second-answer-splits-after-outage](bugs/second-answer-splits-after-outage.md)
@@ -483,7 +541,10 @@ The groups are model-labelled, by the terms in each file's name.
 ### Media on reused or shared ports
 
 - [continuing-sender-behind-nat](bugs/continuing-sender-behind-nat.md)
+- [continuing-sender-under-a-silent-proxy](bugs/continuing-sender-under-a-silent-proxy.md)
+- [early-media-entered-the-previous-call](bugs/early-media-entered-the-previous-call.md)
 - [early-rtcp-to-offer-with-mux](bugs/early-rtcp-to-offer-with-mux.md)
+- [echo-after-bye-joined-another-call](bugs/echo-after-bye-joined-another-call.md)
 - [equal-payloads-withhold-a-stream](bugs/equal-payloads-withhold-a-stream.md)
 - [failover-in-partition-withholds-caller](bugs/failover-in-partition-withholds-caller.md)
 - [foreign-media-behind-contact-host-name](bugs/foreign-media-behind-contact-host-name.md)
@@ -512,8 +573,8 @@ The groups are model-labelled, by the terms in each file's name.
 - [silent-gateway-gives-foreign-media](bugs/silent-gateway-gives-foreign-media.md)
 - [silent-stale-sender](bugs/silent-stale-sender.md)
 - [single-port-server-swaps-calls](bugs/single-port-server-swaps-calls.md)
-- [stale-sender-with-other-codec-withheld](bugs/stale-sender-with-other-codec-withheld.md)
 - [stale-sender-with-other-codec](bugs/stale-sender-with-other-codec.md)
+- [stale-sender-with-other-codec-withheld](bugs/stale-sender-with-other-codec-withheld.md)
 - [stale-unsealed-markers](bugs/stale-unsealed-markers.md)
 - [t38-read-as-rtpproxy](bugs/t38-read-as-rtpproxy.md)
 - [topoh-keepalive-lost](bugs/topoh-keepalive-lost.md)

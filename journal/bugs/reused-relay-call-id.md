@@ -10,4 +10,6 @@ before the scope of the next session.
 
 **Test.** The recording `opensips-reused-relay-call-id`, and `test_split_relay_reuse.py`: pauses of 20 ms to 2 minutes, one or two tags, rejected calls, and sessions that are never deleted.
 
+A second tester found that a failed attempt's leg was removed before its session, which is fixed, and that a next call within 100 ms of a rejected one's start is still confused with it.
+
 **Cost.** A failover's second session has its own fragment.

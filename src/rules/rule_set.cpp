@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/bytes.h"
+#include "base/exclusion_key.h"
 #include "base/number_matching.h"
 #include "base/subscriber_identity.h"
 #include "rules/pause_ranges.h"
@@ -81,6 +82,7 @@ SelectorFilter RuleSet::make_filter() const {
   SelectorFilter filter{.peer_bit_counts = peer_bit_counts_};
   for (const auto& [key, rules] : rules_) {
     filter.keys.push_back(key);
+    if (std::ranges::any_of(rules, is_exclusion)) filter.keys.push_back(make_exclusion_key(key));
     for (const pb::Rule& rule : rules) {
       filter.has_header_rules |= rule.has_header();
       filter.has_exclusions |= is_exclusion(rule) || rule.payload_retention() != 0;

@@ -1,5 +1,6 @@
 #include "signaling/call_members.h"
 
+#include "base/exclusion_key.h"
 #include "records/conversions.h"
 #include "signaling/leg_records.h"
 
@@ -29,9 +30,16 @@ bool is_proxy(const TrackerState& state, const Leg& leg) {
 bool lacks_invite(const TrackerState& state, const Leg& leg) {
   using enum OpenGap::Kind;
   const auto is_open = [&](OpenGap::Kind kind) { return has_open_gap(state, leg, kind); };
+  const auto may_be_excluded = [&filter = state.selector_filter](const RecordingSelector& selector) {
+    if (selector.is_command()) return false;
+    return filter.stale_since != 0 || selector.kind == RecordingSelector::Kind::kIncomplete ||
+           std::ranges::any_of(list_selector_keys(selector, filter.peer_bit_counts), [&](uint64_t key) {
+             return std::ranges::binary_search(filter.keys, make_exclusion_key(key));
+           });
+  };
   const auto is_selected = [&](const LegId& id) {
     const Leg* candidate = state.legs.find_leg(id);
-    return candidate && candidate->selection.has_selectors();
+    return candidate && std::ranges::any_of(candidate->selection.selectors, may_be_excluded);
   };
   return std::ranges::any_of(std::array{kEncryptedIncomingHop, kEncryptedOutgoingHop, kEncryptedAttempt},
                              is_open) ||

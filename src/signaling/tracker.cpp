@@ -491,7 +491,13 @@ std::vector<std::string> Tracker::list_media_nodes(const LegId& leg) {
 }
 
 void Tracker::set_selector_filter(SelectorFilter filter) {
-  implementation_->get_state().selector_filter = std::move(filter);
+  SelectorFilter& current = implementation_->get_state().selector_filter;
+  // A restarted process has no rules until an index node answers, whereas the engine has restored its filter.
+  if (filter.stale_since != 0 && filter.keys.empty()) {
+    current.stale_since = filter.stale_since;
+  } else {
+    current = std::move(filter);
+  }
 }
 
 const SelectorFilter& Tracker::get_selector_filter() const {

@@ -343,6 +343,21 @@ TEST(PauseTest, SecondProvisionalResponseWithThePauseHeaderPausesAgain) {
   EXPECT_EQ(payment.list_stored_digits(), "6");
 }
 
+TEST(PauseTest, RestartedNodeReadsCommandsBeforeItHasTheRulesAgain) {
+  PaymentCall payment;
+  payment.start_call(10);
+  payment.send_digits(13, "6", Transport::kInfo);
+  payment.send_digits(15, kPauseDigits, Transport::kHeader);
+  payment.send_digits(17, kCardNumber, Transport::kInfo);
+  payment.end_call(22);
+  payment.fabric.run_until(14);
+  payment.fabric.get_node(kProxy).engine->set_selector_filter({.stale_since = 1});
+  payment.fabric.run_until(16);
+  set_rules(payment.fabric, payment.rules);
+  payment.fabric.run_until(30);
+  EXPECT_EQ(payment.list_stored_digits(), "6");
+}
+
 TEST(PauseTest, PauseEndsWithItsCallIfTheNextHasTheSameLegId) {
   PaymentCall payment;
   payment.start_call(10);

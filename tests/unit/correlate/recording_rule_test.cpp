@@ -216,11 +216,11 @@ INSTANTIATE_TEST_SUITE_P(IsSelected, StaleSenderRuleTest, ::testing::Bool());
 // The gateway is a B2BUA whose legs have no common identifier, and the callee sends nothing.
 class UnlinkedLegTest : public RecordingRuleTest {
  protected:
-  void send_legs(bool copies_audio) {
+  void send_legs(bool copies_audio, int outgoing_number = 777) {
     const Hop incoming = {make_endpoint(kExcludedPeer, 7000), make_endpoint(kGateway, 30000)};
     const Hop outgoing = {make_endpoint(kGateway, 40000), make_endpoint(kCarrier, 7000)};
-    for (const auto& [time, id, media, number] :
-         {std::tuple(10.0, "incoming", incoming, 100), std::tuple(10.02, "outgoing", outgoing, 777)}) {
+    for (const auto& [time, id, media, number] : {std::tuple(10.0, "incoming", incoming, 100),
+                                                  std::tuple(10.02, "outgoing", outgoing, outgoing_number)}) {
       const Hop hop = {{media.source.address, 5060}, {media.destination.address, 5060}};
       fabric.send_udp(time, {hop}, as_bytes(make_sip_message(id, SipStep::kInvite, media.source, 1, number)),
                       id);
@@ -242,6 +242,23 @@ TEST_F(UnlinkedLegTest, CopyOfExcludedAudioIsExcluded) {
 TEST_F(UnlinkedLegTest, OtherAudioStays) {
   send_legs(/*copies_audio=*/false);
   EXPECT_EQ(list_times(kGateway).stored.size(), 735u);
+}
+
+TEST_F(UnlinkedLegTest, PossibleParentWithOnlyARetentionRuleGivesNoDoubt) {
+  rules = {};
+  pb::Rule rule;
+  rule.set_id(1);
+  rule.set_peer("198.19.7.8");
+  rule.set_recording(pb::Rule::HEADERS);
+  rules.add_rule(rule);
+  rule.set_id(2);
+  rule.set_peer(std::string(kExcludedPeer));
+  rule.set_recording(pb::Rule::ALL);
+  rule.set_payload_retention(kDay);
+  rules.add_rule(rule);
+  set_rules(fabric, rules);
+  send_legs(/*copies_audio=*/false, /*outgoing_number=*/100);
+  EXPECT_THAT(list_times(kGateway).erased, IsEmpty());
 }
 
 class RetentionRuleTest : public RecordingRuleTest, public ::testing::WithParamInterface<Duration> {};
