@@ -135,8 +135,10 @@ class StopAssessor {
 
   pb::CheckSegmentsRequest make_segment_request() const {
     std::set<std::string> unavailable_nodes = availability_.stopped_nodes;
-    for (const auto& [name, status] : statuses_)
+    for (const auto& [name, status] : statuses_) {
       unavailable_nodes.insert(status->incomplete_holders().begin(), status->incomplete_holders().end());
+      if (!view_.find_node(name)->is_store()) unavailable_nodes.insert(name);
+    }
     unavailable_nodes.erase(node_.name());
     pb::CheckSegmentsRequest request;
     request.set_node(node_.name());

@@ -462,7 +462,7 @@ void EngineCore::add_capture_loss(const CaptureLoss& loss) {
   *reported.mutable_range() = to_proto(loss.range);
   reported.set_reason(get_gap_reason_name(get_loss_reason(loss.scope)));
   reported.set_affects_signaling(loss.scope != CaptureLoss::Scope::kMedia);
-  NodeCoverage& local = members_.get_local_coverage();
+  ReportedCoverage& local = members_.get_local_coverage();
   (reported.affects_signaling() ? local.signaling_losses : local.media_losses).add_range(loss.range);
   if (!reported.affects_signaling()) {
     state_.coverage.add_local_media_loss(loss.range);

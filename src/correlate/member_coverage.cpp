@@ -23,7 +23,7 @@ void write_ranges(const LossHistory& losses, google::protobuf::RepeatedPtrField<
 }  // namespace
 
 void MemberCoverage::add_peer_update(const pb::PeerUpdate& update) {
-  NodeCoverage& node = nodes_[update.sender()];
+  ReportedCoverage& node = nodes_[update.sender()];
   if (update.watermark() < node.watermark) return;
   if (node.watermark < update.previous_watermark())
     node.lost_updates.add_range({node.watermark, update.previous_watermark()});
@@ -47,8 +47,8 @@ void MemberCoverage::add_peer_update(const pb::PeerUpdate& update) {
   }
 }
 
-const NodeCoverage& MemberCoverage::find_coverage(const std::string& node) const {
-  static const NodeCoverage kNoCoverage;
+const ReportedCoverage& MemberCoverage::find_coverage(const std::string& node) const {
+  static const ReportedCoverage kNoCoverage;
   const auto entry = nodes_.find(node);
   return entry == nodes_.end() ? kNoCoverage : entry->second;
 }
@@ -68,7 +68,7 @@ void MemberCoverage::request_watermarks() {
 }
 
 void MemberCoverage::write_losses(pb::PeerUpdate& update) const {
-  const NodeCoverage& local = find_coverage(state_.options.node);
+  const ReportedCoverage& local = find_coverage(state_.options.node);
   pb::CaptureLosses& losses = *update.mutable_capture_losses();
   write_ranges(local.signaling_losses, *losses.mutable_signaling());
   write_ranges(local.media_losses, *losses.mutable_media());

@@ -7,7 +7,7 @@
 
 namespace callcap {
 
-// Exchanges the NodeCoverage of the nodes that have common calls, for the recording rules. Unlike
+// Exchanges the ReportedCoverage of the nodes that have common calls, for the recording rules. Unlike
 // EvidenceCoverage, it counts only the losses that can hide a message or a digit of a known call.
 class MemberCoverage {
  public:
@@ -16,8 +16,8 @@ class MemberCoverage {
 
   void add_peer_update(const pb::PeerUpdate& update);
   // The caller adds this node's losses to it.
-  NodeCoverage& get_local_coverage() { return nodes_[state_.options.node]; }
-  const NodeCoverage& find_coverage(const std::string& node) const;
+  ReportedCoverage& get_local_coverage() { return nodes_[state_.options.node]; }
+  const ReportedCoverage& find_coverage(const std::string& node) const;
   // The fragments of the next minutes will need the watermarks of `node`.
   void expect_node(const std::string& node);
   // Call it at every tick while a rule exists. It asks for watermarks before each slice is cut.
@@ -28,7 +28,7 @@ class MemberCoverage {
 
  private:
   EngineState& state_;
-  std::map<std::string, NodeCoverage> nodes_;
+  std::map<std::string, ReportedCoverage> nodes_;
   std::map<std::string, Timestamp> expected_nodes_;  // With the time of the latest expect_node.
 };
 

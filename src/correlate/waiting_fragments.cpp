@@ -35,7 +35,7 @@ SharedBytes copy_pieces(const ByteChain& chain) {
 std::shared_ptr<RecordingEvidence> WaitingFragments::find_evidence(const LegId& leg, const TimeRange& range,
                                                                    const Tracker& tracker) {
   std::shared_ptr<RecordingEvidence> evidence =
-      tracker.get_recording_evidence(leg, range, [this](const std::string& node) -> const NodeCoverage& {
+      tracker.get_recording_evidence(leg, range, [this](const std::string& node) -> const ReportedCoverage& {
         coverage_.expect_node(node);
         return coverage_.find_coverage(node);
       });

@@ -9,7 +9,7 @@
 namespace callcap {
 
 // The times for which a node has read its traffic, and has reported the selectors in it to this node.
-struct NodeCoverage {
+struct ReportedCoverage {
   Timestamp watermark = 0;
   LossHistory lost_updates;
   // These three are as in pb::CaptureLosses.
@@ -25,6 +25,6 @@ struct NodeCoverage {
   }
 };
 
-using CoverageFinder = absl::FunctionRef<const NodeCoverage&(const std::string& node)>;
+using CoverageFinder = absl::FunctionRef<const ReportedCoverage&(const std::string& node)>;
 
 }  // namespace callcap

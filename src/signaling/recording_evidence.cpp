@@ -72,7 +72,7 @@ class EvidenceBuilder {
     is_waiting_ |= known_until < range_.end;
   }
 
-  void add_transferring_member(const CallMember& member, const NodeCoverage& coverage) {
+  void add_transferring_member(const CallMember& member, const ReportedCoverage& coverage) {
     const HepCoverage* copies = find_copies(member, coverage);
     // A sender that is not verified has no watermark while it is idle.
     const Timestamp known_until = get_known_until(member, coverage, copies && copies->is_verified);
@@ -83,7 +83,7 @@ class EvidenceBuilder {
     }
   }
 
-  void add_commanding_member(const CallMember& member, const NodeCoverage& coverage) {
+  void add_commanding_member(const CallMember& member, const ReportedCoverage& coverage) {
     CommandCoverage& commands = member.is_media ? evidence_.rtp_commands : evidence_.sip_commands;
     const Timestamp known_until = get_known_until(member, coverage, member.hep_sender_key != 0);
     if (known_until < member.range.end && member.range.end <= range_.start) {
@@ -100,7 +100,7 @@ class EvidenceBuilder {
   }
 
  private:
-  static const HepCoverage* find_copies(const CallMember& member, const NodeCoverage& coverage) {
+  static const HepCoverage* find_copies(const CallMember& member, const ReportedCoverage& coverage) {
     const auto entry = coverage.hep_coverage.find(member.hep_sender_key);
     return entry == coverage.hep_coverage.end() ? nullptr : &entry->second;
   }
@@ -110,7 +110,8 @@ class EvidenceBuilder {
   }
 
   // The copy of the message that has ended a member shows that the earlier ones were sent.
-  Timestamp get_known_until(const CallMember& member, const NodeCoverage& coverage, bool needs_copies) const {
+  Timestamp get_known_until(const CallMember& member, const ReportedCoverage& coverage,
+                            bool needs_copies) const {
     Timestamp time =
         member.node == state_.options.node ? kMaxTimestamp : coverage.watermark - kWatermarkMargin;
     if (needs_copies && member.is_open()) {

@@ -172,7 +172,7 @@ class SegmentMigrator final : public Role {
 
   Task<Status> run_pass(Timestamp deadline) {
     StatusOr<MigrationPlan> plan = co_await make_plan();
-    if (plan.ok()) totals_ = *std::move(plan);
+    if (plan.ok()) totals_ = std::move(*plan);
     co_await check_latest_object();
     CO_RETURN_IF_ERROR(plan.status());
     std::deque<Migration> queue;

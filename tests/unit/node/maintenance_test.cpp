@@ -183,6 +183,17 @@ TEST_F(MaintenanceTest, ReadyNodeWithAnEmptiedDiskDoesNotCountAsAHolder) {
   EXPECT_THAT(list_risks(holders[1]), Contains(HasSubstr(holders[0])));
 }
 
+TEST_F(MaintenanceTest, NodeWithoutTheStoreRoleDoesNotCountAsAHolder) {
+  const std::vector<std::string> holders = add_holders_of_one_call();
+  const size_t parity_count = get_parity_count(list_segments().at(0).segment);
+  for (size_t index = 2; index <= parity_count; ++index) ASSERT_TRUE(start_maintenance(holders.at(index)));
+  ASSERT_THAT(list_risks(holders[1]), IsEmpty());
+  pb::NodeInfo info = *cluster->get_membership().get_view()->find_node(holders[0]);
+  info.set_is_store(false);
+  cluster->get_membership().register_node(info);
+  EXPECT_THAT(list_risks(holders[1]), Contains(HasSubstr(holders[0])));
+}
+
 TEST_F(MaintenanceTest, RestartOfOneHolderDoesNotMakeAnotherSafe) {
   const std::vector<std::string> names = add_holders_of_one_call();
   for (const std::string& name : {names[0], names[1]}) ASSERT_TRUE(start_maintenance(name));
