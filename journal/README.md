@@ -23,9 +23,11 @@ The groups are model-labelled, by the terms in each file's name.
 ### HEP delay, and SIP that is hidden by TLS
 
 - [b2bua-without-own-hep](bugs/b2bua-without-own-hep.md)
+- [backlog-appears-after-recovery](bugs/backlog-appears-after-recovery.md)
 - [compressed-hep-masking](bugs/compressed-hep-masking.md)
 - [dtls-alert-in-next-call](bugs/dtls-alert-in-next-call.md)
 - [dtls-hop-silences-party](bugs/dtls-hop-silences-party.md)
+- [fragmented-invite-is-stored-twice](bugs/fragmented-invite-is-stored-twice.md)
 - [growing-hep-delay-forgets-clock-lead](bugs/growing-hep-delay-forgets-clock-lead.md)
 - [hep-copies-shown-as-retransmissions](bugs/hep-copies-shown-as-retransmissions.md)
 - [hep-copy-after-outgoing-invite](bugs/hep-copy-after-outgoing-invite.md)
@@ -65,9 +67,11 @@ The groups are model-labelled, by the terms in each file's name.
 - [late-hep-splits-short-call](bugs/late-hep-splits-short-call.md)
 - [late-hep-unlinks-b2bua](bugs/late-hep-unlinks-b2bua.md)
 - [late-hep-unlinks-short-call](bugs/late-hep-unlinks-short-call.md)
+- [lost-write-waits-50-seconds](bugs/lost-write-waits-50-seconds.md)
 - [other-calls-tls-gives-false-gap](bugs/other-calls-tls-gives-false-gap.md)
 - [partial-hep-no-gap](bugs/partial-hep-no-gap.md)
 - [punctual-call-gets-stalled-calls](bugs/punctual-call-gets-stalled-calls.md)
+- [restart-of-a-refusing-proxy-loses-signaling](bugs/restart-of-a-refusing-proxy-loses-signaling.md)
 - [siptrace-duplicates-give-gap](bugs/siptrace-duplicates-give-gap.md)
 - [slow-hep-clock-merges-calls](bugs/slow-hep-clock-merges-calls.md)
 - [slow-hep-clock-takes-early-packets](bugs/slow-hep-clock-takes-early-packets.md)
@@ -80,6 +84,7 @@ The groups are model-labelled, by the terms in each file's name.
 - [topology-hiding-tls-no-gap](bugs/topology-hiding-tls-no-gap.md)
 - [transaction-without-any-hep-copy](bugs/transaction-without-any-hep-copy.md)
 - [turn-over-tls-on-another-port](bugs/turn-over-tls-on-another-port.md)
+- [two-types-had-one-name](bugs/two-types-had-one-name.md)
 - [unread-tls-hides-messages](bugs/unread-tls-hides-messages.md)
 - [wrong-hep-clock-unlinks-short-call](bugs/wrong-hep-clock-unlinks-short-call.md)
 

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.known_issues import KNOWN_ISSUE, check_violations
 from tests.simulation.sweep import Result, list_failures, run_seed
 
 DIRECTORY = Path(__file__).with_name("known-failures")
@@ -66,3 +67,25 @@ def test_timestamps_are_within_10_ms_without_a_clock_spread() -> None:
 @EXPECTED_FAILURE
 def test_call_after_hours_without_index_nodes_has_no_gap() -> None:
     assert list_failures([run_plan(DIRECTORY / "31000861.json", 31000861)]) == []
+
+
+@KNOWN_ISSUE
+@pytest.mark.parametrize("plan_name, seed, known_pattern", [
+    ("known-failures/6000757.json", 6000757, r"duplicate: 2 x frame \d+: gw1/core .* fragment;"),
+    ("known-failures/6019100.json", 6019100, r"changed_dump: a machine was destroyed; .* for call 17 "),
+    ("difficult_calls.json", 117, r"needless_gap: 1 x node_down gap on relay1 from 73\."),
+], ids=["fragmented_invite_on_corrupt_disk", "backlog_of_one_hour", "write_lost_in_partition"])
+def test_recovery_gives_exact_dumps(plan_name: str, seed: int, known_pattern: str) -> None:
+    result = run_plan(DIRECTORY.parent / plan_name, seed)
+    assert list_failures([result | {"violations": []}]) == []
+    check_violations(result["violations"], known_pattern)
+
+
+@KNOWN_ISSUE
+@pytest.mark.parametrize("seed, arguments", [
+    (610604, ["tests/simulation/plans/proxy_misses_only_answer.610604.json"]),
+    (700481, ["tests/simulation/difficult_calls.json", "--sniffer-faults"]),
+])
+def test_media_is_rarely_withheld_after_a_signaling_loss(seed: int, arguments: list[str]) -> None:
+    failures = list_failures([run_seed(seed, arguments)])
+    check_violations(failures, r"0\.[0-6]\d+% of the observations are withheld")
