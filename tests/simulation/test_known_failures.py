@@ -83,7 +83,7 @@ def test_recovery_gives_exact_dumps(plan_name: str, seed: int, known_pattern: st
 
 @KNOWN_ISSUE
 @pytest.mark.parametrize("seed, arguments", [
-    (610604, ["tests/simulation/plans/proxy_misses_only_answer.610604.json"]),
+    (610604, ["tests/simulation/known-failures/610604.json"]),
     (700481, ["tests/simulation/difficult_calls.json", "--sniffer-faults"]),
 ])
 def test_media_is_rarely_withheld_after_a_signaling_loss(seed: int, arguments: list[str]) -> None:

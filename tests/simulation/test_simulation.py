@@ -22,8 +22,6 @@ ALL_FEATURES = "tools/scenarios/all_features.json"
 B2BUAS_AND_FAILURES = "tools/scenarios/b2buas_and_failures.json"
 # By seed, for the fixed plans that exist to test a stream which must be withheld.
 WITHHELD_SHARE_LIMITS = {113900: 0.004, 511161: 0.015, 1010715: 0.005, 3010864: 0.009, 4006782: 0.006}
-# test_known_failures.py has this seed's excess as an expected failure.
-WITHHELD_SHARE_LIMITS[610604] = 0.007
 
 
 def run_passing_seeds(seeds, *arguments):
