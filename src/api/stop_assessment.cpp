@@ -133,8 +133,31 @@ class StopAssessor {
     }
   }
 
-  pb::CheckSegmentsRequest make_segment_request() const {
-    std::set<std::string> unavailable_nodes = availability_.stopped_nodes;
+  // Without a request, a store node notices a replaced disk only after seconds.
+  Task<std::set<std::string>> list_unexamined_or_incomplete_holders() {
+    pb::NodeStatusRequest request;
+    request.set_omits_help(true);
+    request.set_examines_disks(true);
+    std::vector<std::string> names;
+    std::vector<Task<StatusOr<pb::NodeStatus>>> requests;
+    for (const auto& [name, status] : statuses_) {
+      if (!view_.find_node(name)->is_store() || !is_running(name)) continue;
+      names.push_back(name);
+      requests.push_back(
+          context_.peers.call_rpc(name, kGetSelectedNodeStatus, request, kSegmentCheckTimeout));
+    }
+    std::set<std::string> holders;
+    for (size_t index = 0; const auto& status : co_await wait_for_all(context_.loop, std::move(requests))) {
+      if (!status.ok() || !status->is_ready()) holders.insert(names[index]);
+      if (status.ok())
+        holders.insert(status->incomplete_holders().begin(), status->incomplete_holders().end());
+      ++index;
+    }
+    co_return holders;
+  }
+
+  pb::CheckSegmentsRequest make_segment_request(std::set<std::string> unavailable_nodes) const {
+    unavailable_nodes.insert(availability_.stopped_nodes.begin(), availability_.stopped_nodes.end());
     for (const auto& [name, status] : statuses_) {
       unavailable_nodes.insert(status->incomplete_holders().begin(), status->incomplete_holders().end());
       if (!view_.find_node(name)->is_store()) unavailable_nodes.insert(name);
@@ -147,7 +170,8 @@ class StopAssessor {
   }
 
   Task<> check_segments() {
-    const pb::CheckSegmentsRequest request = make_segment_request();
+    const pb::CheckSegmentsRequest request =
+        make_segment_request(co_await list_unexamined_or_incomplete_holders());
     std::vector<std::string> replicas;
     std::vector<Task<StatusOr<pb::CheckSegmentsResponse>>> checks;
     for (const auto& [name, status] : statuses_) {

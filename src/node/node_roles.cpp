@@ -35,6 +35,8 @@ NodeRoles::NodeRoles(NodeContext& context, const RoleResources& resources)
         make_sniffer_role(context, resources.sniffer_options, *resources.packet_source, *store_client_));
   register_rpc(context.network, kGetSelectedNodeStatus,
                [this](pb::NodeStatusRequest request) -> Task<StatusOr<pb::NodeStatus>> {
+                 if (request.examines_disks() && store_role_)
+                   CO_RETURN_IF_ERROR(co_await store_role_->examine_disks());
                  pb::NodeStatus status = get_status();
                  if (!request.omits_help()) co_return status;
                  for (pb::Metric& metric : *status.mutable_metrics()) metric.clear_help();
@@ -66,7 +68,10 @@ Task<> NodeRoles::start_storage_roles(RoleResources resources) {
   co_await wait_for_confirmed_time();
   if (resources.index_store) co_await start_index_role(*resources.index_store, resources.resident_mark);
   if (!resources.is_store) co_return;
-  start_role(make_store_role(context_, *index_client_, resources.store_options));
+  std::unique_ptr<DiskOwningRole> store_role =
+      make_store_role(context_, *index_client_, resources.store_options);
+  store_role_ = store_role.get();
+  start_role(std::move(store_role));
   if (context_.object_store) start_role(make_segment_migrator(context_, *index_client_));
   register_rpc(context_.network, kKeepBlock,
                [this](pb::BlockLocation location) { return store_client_->keep_block(std::move(location)); });

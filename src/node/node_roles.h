@@ -8,6 +8,7 @@
 
 namespace callcap {
 
+class DiskOwningRole;
 struct TlsFiles;
 
 // Selects a node's roles. The pointers must outlive them.
@@ -46,6 +47,7 @@ class NodeRoles {
   std::unique_ptr<IndexClient> index_client_;
   std::unique_ptr<StoreClient> store_client_;
   std::vector<std::unique_ptr<Role>> roles_;
+  DiskOwningRole* store_role_ = nullptr;  // One of `roles_`.
 };
 
 }  // namespace callcap

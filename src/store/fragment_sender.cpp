@@ -353,8 +353,8 @@ Task<> FragmentSender::monitor_batch(std::shared_ptr<Batch> batch) {
   const Status timeout_error =
       absl::DeadlineExceededError(fmt::format("{} has not stored slice {}", key.node, key.slice));
   Duration delay = std::max(kMinProbeDelay, get_time_until(key.slice, kProbeDelayAfterSlice));
-  for (bool was_suspected = false; !co_await batch->response.wait_until_ready(delay);
-       delay = kProbeInterval) {
+  for (bool was_suspected = context_.peers.is_suspected(key.node);
+       !co_await batch->response.wait_until_ready(delay); delay = kProbeInterval) {
     const bool needs_probe = !batch->has_ended.is_ready() && !context_.peers.is_suspected(key.node);
     if (needs_probe) (co_await context_.peers.send_probe(key.node)).IgnoreError();
     was_suspected |= context_.peers.is_suspected(key.node);

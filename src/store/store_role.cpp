@@ -19,6 +19,7 @@ constexpr Duration kDiskSampleInterval = kSliceDuration;
 constexpr double kFreeMarginShare = 1.0 / 64;
 // After this time, the node serves its other disks without one that has not listed its files.
 constexpr Duration kDiskLoadTimeout = kMinute;
+constexpr Duration kExaminationTimeout = 5 * kSecond;
 // The write rate is the mean over this many intervals.
 constexpr size_t kMaxDiskSampleCount = kDay / kDiskSampleInterval;
 
@@ -41,7 +42,7 @@ pb::ChunkFile describe_file(const ChunkStore::FileState& state) {
   return file;
 }
 
-class StoreRole final : public Role {
+class StoreRole final : public DiskOwningRole {
  public:
   StoreRole(NodeContext& context, Catalog& catalog, const StoreOptions& options)
       : context_(context),
@@ -70,6 +71,19 @@ class StoreRole final : public Role {
         std::ranges::any_of(chunks_.get_disks(), is_stalled))
       incomplete_holders.insert(context_.name);
     for (const std::string& node : incomplete_holders) status.add_incomplete_holders(node);
+  }
+
+  Task<Status> examine_disks() override {
+    const uint64_t request_number = ++examination_request_count_;
+    disks_changed_.notify_all();
+    // The status already shows a disk that is not loaded or not verified.
+    const auto is_examined = [&](const ChunkDisk& disk) {
+      return served_request_counts_[&disk] >= request_number || !disk.get_loaded_id().ok() ||
+             unverified_disks_.contains(&disk);
+    };
+    const auto are_all_examined = [&] { return std::ranges::all_of(chunks_.get_disks(), is_examined); };
+    if (co_await disks_changed_.wait_until(are_all_examined, kExaminationTimeout)) co_return absl::OkStatus();
+    co_return absl::DeadlineExceededError("a store disk has not returned its label");
   }
 
  private:
@@ -112,8 +126,13 @@ class StoreRole final : public Role {
     // A new node had no chunks to lose.
     co_await verify_disk(disk, /*needs_audit=*/!context_.membership.is_new_node());
     while (true) {
-      co_await sleep_for(context_.loop, kDiskSampleInterval);
-      if (co_await chunks_.load_disk(disk)) co_await verify_disk(disk, /*needs_audit=*/true);
+      const auto is_requested = [&] { return served_request_counts_[&disk] < examination_request_count_; };
+      co_await disks_changed_.wait_until(is_requested, kDiskSampleInterval);
+      const uint64_t request_count = examination_request_count_;
+      has_changed = co_await chunks_.load_disk(disk);
+      if (std::exchange(served_request_counts_[&disk], request_count) < request_count)
+        disks_changed_.notify_all();
+      if (has_changed) co_await verify_disk(disk, /*needs_audit=*/true);
     }
   }
 
@@ -323,6 +342,9 @@ class StoreRole final : public Role {
   InventoryCheck inventory_check_;
   std::set<const ChunkDisk*> unlisted_disks_;    // Their first load has not ended.
   std::set<const ChunkDisk*> unverified_disks_;  // The auditors have not yet been told of their latest load.
+  uint64_t examination_request_count_ = 0;
+  // The value of examination_request_count_ at the start of each disk's latest finished examination.
+  std::map<const ChunkDisk*, uint64_t> served_request_counts_;
   Condition disks_changed_;
   bool is_serving_ = false;
   bool needs_audit_ = false;
@@ -331,7 +353,8 @@ class StoreRole final : public Role {
 
 }  // namespace
 
-std::unique_ptr<Role> make_store_role(NodeContext& context, Catalog& catalog, const StoreOptions& options) {
+std::unique_ptr<DiskOwningRole> make_store_role(NodeContext& context, Catalog& catalog,
+                                                const StoreOptions& options) {
   return std::make_unique<StoreRole>(context, catalog, options);
 }
 

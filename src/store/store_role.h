@@ -6,7 +6,13 @@
 
 namespace callcap {
 
-std::unique_ptr<Role> make_store_role(NodeContext& context, Catalog& catalog,
-                                      const StoreOptions& options = {});
+class DiskOwningRole : public Role {
+ public:
+  // Ends once report_status() reflects each disk that was replaced before the call. Fails if a disk stalls.
+  virtual Task<Status> examine_disks() = 0;
+};
+
+std::unique_ptr<DiskOwningRole> make_store_role(NodeContext& context, Catalog& catalog,
+                                                const StoreOptions& options = {});
 
 }  // namespace callcap

@@ -73,8 +73,7 @@ def test_call_after_hours_without_index_nodes_has_no_gap() -> None:
 @pytest.mark.parametrize("plan_name, seed, known_pattern", [
     ("known-failures/6000757.json", 6000757, r"duplicate: 2 x frame \d+: gw1/core .* fragment;"),
     ("known-failures/6019100.json", 6019100, r"changed_dump: a machine was destroyed; .* for call 17 "),
-    ("difficult_calls.json", 117, r"needless_gap: 1 x node_down gap on relay1 from 73\."),
-], ids=["fragmented_invite_on_corrupt_disk", "backlog_of_one_hour", "write_lost_in_partition"])
+], ids=["fragmented_invite_on_corrupt_disk", "backlog_of_one_hour"])
 def test_recovery_gives_exact_dumps(plan_name: str, seed: int, known_pattern: str) -> None:
     result = run_plan(DIRECTORY.parent / plan_name, seed)
     assert list_failures([result | {"violations": []}]) == []

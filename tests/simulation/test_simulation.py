@@ -41,8 +41,7 @@ def test_invariants_hold_under_drawn_plans():
 
 @pytest.mark.parametrize("scenario, seeds", [
     (ORDINARY_CALLS, range(1, 151)),
-    # Seed 117 is in test_known_failures.py.
-    (DIFFICULT_CALLS, [*range(1, 117), *range(118, 151)]),
+    (DIFFICULT_CALLS, range(1, 151)),
     (B2BUAS_AND_FAILURES, range(1, 11)),
     (ALL_FEATURES, [*range(1, 21), *range(21, 151, 5)]),
 ])

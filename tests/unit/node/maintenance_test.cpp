@@ -183,6 +183,28 @@ TEST_F(MaintenanceTest, ReadyNodeWithAnEmptiedDiskDoesNotCountAsAHolder) {
   EXPECT_THAT(list_risks(holders[1]), Contains(HasSubstr(holders[0])));
 }
 
+TEST_F(MaintenanceTest, HolderWhoseDiskWasJustReplacedInItsWindowDoesNotCount) {
+  const std::vector<std::string> holders = add_holders_of_one_call();
+  const size_t parity_count = get_parity_count(list_segments().at(0).segment);
+  for (size_t index = 2; index <= parity_count; ++index) ASSERT_TRUE(start_maintenance(holders.at(index)));
+  ASSERT_TRUE(start_maintenance(holders[0]));
+  end_maintenance(holders[0]);
+  EXPECT_THAT(list_risks(holders[1]), IsEmpty());
+  ASSERT_TRUE(start_maintenance(holders[0]));
+  get_node(holders[0]).get_disk().restore_snapshot({});
+  end_maintenance(holders[0]);
+  EXPECT_THAT(list_risks(holders[1]), Contains(HasSubstr(holders[0])));
+}
+
+TEST_F(MaintenanceTest, HolderWhoseDiskWasJustReplacedWithoutAWindowDoesNotCount) {
+  const std::vector<std::string> holders = add_holders_of_one_call();
+  const size_t parity_count = get_parity_count(list_segments().at(0).segment);
+  for (size_t index = 2; index <= parity_count; ++index) ASSERT_TRUE(start_maintenance(holders.at(index)));
+  EXPECT_THAT(list_risks(holders[1]), IsEmpty());
+  get_node(holders[0]).get_disk().restore_snapshot({});
+  EXPECT_THAT(list_risks(holders[1]), Contains(HasSubstr(holders[0])));
+}
+
 TEST_F(MaintenanceTest, NodeWithoutTheStoreRoleDoesNotCountAsAHolder) {
   const std::vector<std::string> holders = add_holders_of_one_call();
   const size_t parity_count = get_parity_count(list_segments().at(0).segment);
