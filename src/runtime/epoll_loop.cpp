@@ -220,10 +220,11 @@ void EpollLoop::run_posted_callbacks() {
   constexpr int kMaxRoundCount = 8;
   for (int round = 0; round < kMaxRoundCount; ++round) {
     std::unique_lock lock(mutex_);
-    std::vector<Callback> callbacks = std::exchange(posted_callbacks_, {});
+    running_callbacks_.swap(posted_callbacks_);
     lock.unlock();
-    if (callbacks.empty()) return;
-    for (Callback& callback : callbacks) callback();
+    if (running_callbacks_.empty()) return;
+    for (Callback& callback : running_callbacks_) callback();
+    running_callbacks_.clear();
   }
 }
 

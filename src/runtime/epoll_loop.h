@@ -74,6 +74,7 @@ class EpollLoop : public EventLoop {
   std::map<TimerId, Timer> timers_;
   uint64_t next_timer_sequence_ = 0;
   bool is_stopping_ = false;
+  std::vector<Callback> running_callbacks_;  // Swapped with `posted_callbacks_`, so both keep their capacity.
 
   std::mutex mutex_;  // Guards the next two members.
   std::vector<Callback> posted_callbacks_;

@@ -3,22 +3,14 @@
 namespace callcap {
 
 struct EventLoop::RootTask {
-  struct promise_type {
-    promise_type(EventLoop& owner, Task<>& /*task*/) : loop(owner), id(owner.next_task_id_++) {}
-    ~promise_type() { loop.tasks_.erase(id); }
+  struct promise_type : ListLink {
+    promise_type(EventLoop& loop, Task<>& /*task*/) { link_before(loop.tasks_); }
 
-    RootTask get_return_object() {
-      loop.tasks_.emplace_hint(loop.tasks_.end(), id,
-                               std::coroutine_handle<promise_type>::from_promise(*this));
-      return {};
-    }
+    RootTask get_return_object() { return {}; }
     std::suspend_never initial_suspend() noexcept { return {}; }
     std::suspend_never final_suspend() noexcept { return {}; }
     void return_void() {}
     void unhandled_exception() { std::terminate(); }
-
-    EventLoop& loop;
-    uint64_t id;
   };
 };
 
@@ -28,7 +20,10 @@ void EventLoop::spawn_task(Task<> task) { run_root_task(std::move(task)); }
 
 void EventLoop::destroy_tasks() {
   // Newest first, because a task may refer to the frame of the task that spawned it.
-  while (!tasks_.empty()) tasks_.rbegin()->second.destroy();
+  while (tasks_.is_linked()) {
+    auto& promise = static_cast<RootTask::promise_type&>(tasks_.get_previous());
+    std::coroutine_handle<RootTask::promise_type>::from_promise(promise).destroy();
+  }
 }
 
 Task<> sleep_for(EventLoop& loop, Duration delay) {

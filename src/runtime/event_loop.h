@@ -6,6 +6,7 @@
 #include <type_traits>
 
 #include "base/time.h"
+#include "runtime/list_link.h"
 #include "runtime/task.h"
 
 namespace callcap {
@@ -69,8 +70,7 @@ class EventLoop {
   struct RootTask;
   RootTask run_root_task(Task<> task);
 
-  std::map<uint64_t, std::coroutine_handle<>> tasks_;
-  uint64_t next_task_id_ = 0;
+  ListLink tasks_;  // The promises of the root tasks, oldest first.
 };
 
 Task<> sleep_for(EventLoop& loop, Duration delay);

@@ -12,30 +12,50 @@ namespace callcap {
 // A condition variable for coroutines. Waiters resume from the loop, never inside notify_all.
 class Condition {
  public:
+  // An awaitable. It lives in the frame of the waiting coroutine, so a wait allocates only its timer.
+  class [[nodiscard]] Waiter : ListLink {
+   public:
+    Waiter(Condition& condition, Duration timeout) : condition_(condition), timeout_(timeout) {}
+
+    bool await_ready() const noexcept { return false; }
+    void await_suspend(std::coroutine_handle<> handle);
+    bool await_resume() const noexcept { return is_notified_; }
+
+   private:
+    friend Condition;
+
+    Condition& condition_;
+    Duration timeout_;
+    std::coroutine_handle<> handle_;
+    EventLoop::TimerId timer_;
+    bool is_notified_ = false;
+  };
+
   explicit Condition(EventLoop& loop) : loop_(loop) {}
 
   void notify_all();
 
   // Waits for notify_all. Returns false if `timeout` elapses first.
-  Task<bool> wait_for_notification(Duration timeout = kMaxTimestamp);
+  Waiter wait_for_notification(Duration timeout = kMaxTimestamp) { return {*this, timeout}; }
 
   // Evaluates `predicate` now and after each notification until it holds. Returns false on timeout.
   template <typename Predicate>
   Task<bool> wait_until(Predicate predicate, Duration timeout = kMaxTimestamp) {
-    const Timestamp start = loop_.get_monotonic_time();
-    while (!predicate()) {
-      const Duration remaining =
-          timeout == kMaxTimestamp ? timeout : start + timeout - loop_.get_monotonic_time();
+    for (std::optional<Timestamp> deadline; !predicate();) {
+      Duration remaining = timeout;
+      if (timeout != kMaxTimestamp) {
+        const Timestamp now = loop_.get_monotonic_time();
+        deadline = deadline.value_or(now + timeout);
+        remaining = *deadline - now;
+      }
       if (remaining <= 0 || !co_await wait_for_notification(remaining)) co_return predicate();
     }
     co_return true;
   }
 
  private:
-  struct Waiter;
-
   EventLoop& loop_;
-  std::vector<std::shared_ptr<Waiter>> waiters_;
+  ListLink waiters_;
 };
 
 // A value that is set once. Copies share the value.
@@ -54,9 +74,9 @@ class Future {
   // Requires is_ready().
   T& get_value() const { return *state_->value; }
 
-  // Returns is_ready() as soon as it is true, or after `timeout`.
-  Task<bool> wait_until_ready(Duration timeout = kMaxTimestamp) const {
-    return wait_for_state(state_, timeout);
+  // Awaiting it returns is_ready() as soon as that is true, or after `timeout`.
+  auto wait_until_ready(Duration timeout = kMaxTimestamp) const {
+    return ValueWaiter{state_, timeout > 0, state_->condition.wait_for_notification(timeout)};
   }
 
  private:
@@ -66,9 +86,15 @@ class Future {
     std::optional<T> value;
   };
 
-  static Task<bool> wait_for_state(std::shared_ptr<State> state, Duration timeout) {
-    co_return co_await state->condition.wait_until([&] { return state->value.has_value(); }, timeout);
-  }
+  struct [[nodiscard]] ValueWaiter {
+    bool await_ready() const noexcept { return !can_wait || await_resume(); }
+    void await_suspend(std::coroutine_handle<> handle) { waiter.await_suspend(handle); }
+    bool await_resume() const noexcept { return state->value.has_value(); }
+
+    std::shared_ptr<State> state;
+    bool can_wait;
+    Condition::Waiter waiter;
+  };
 
   std::shared_ptr<State> state_;
 };

@@ -47,9 +47,24 @@ TEST_F(SynchronizationTest, TaskGroupReturnsResultsInCompletionOrder) {
 
 TEST_F(SynchronizationTest, FutureCanBeAwaitedAgainAfterATimeout) {
   const Future<int> future = start_task(loop, return_after(5));
-  EXPECT_FALSE(run_task(future.wait_until_ready(kSecond)));
-  EXPECT_TRUE(run_task(future.wait_until_ready(kMinute)));
+  const auto wait_for_value = [&](Duration timeout) -> Task<bool> {
+    co_return co_await future.wait_until_ready(timeout);
+  };
+  EXPECT_FALSE(run_task(wait_for_value(kSecond)));
+  EXPECT_TRUE(run_task(wait_for_value(kMinute)));
   EXPECT_EQ(future.get_value(), 5);
+}
+
+TEST_F(SynchronizationTest, WaitersTimeOutAfterTheirConditionIsDestroyed) {
+  auto condition = std::make_unique<Condition>(loop);
+  const auto wait_for_notification = [&](Duration timeout) -> Task<bool> {
+    co_return co_await condition->wait_for_notification(timeout);
+  };
+  TaskGroup<bool> group(loop);
+  for (const Duration timeout : {kMinute, kSecond}) group.add_task(wait_for_notification(timeout));
+  condition.reset();
+  EXPECT_EQ(run_task(group.take_next()), false);
+  EXPECT_EQ(run_task(group.take_next()), false);
 }
 
 TEST_F(SynchronizationTest, StoppingTheLoopDestroysSuspendedTasks) {
