@@ -20,7 +20,9 @@ constexpr Duration kRequestTimeout = 30 * kSecond;
 }  // namespace
 
 void EvidenceCoverage::add_update(const pb::PeerUpdate& update) {
-  Source& source = sources_[update.sender()];
+  const auto [entry, is_new] = sources_.try_emplace(update.sender());
+  Source& source = entry->second;
+  const bool was_sip_source = !is_new && source.is_sip_source();
   source.role_deadline = 0;
   source.is_unrelated &= !update.is_periodic() && update.signaling().empty() && update.media().empty();
   // A node that has lost its state keeps its role.
@@ -50,12 +52,15 @@ void EvidenceCoverage::add_update(const pb::PeerUpdate& update) {
       for (const pb::TimeRange& outage : sender.outages()) coverage.outages.add_range(from_proto(outage));
     }
   }
+  if (source.is_sip_source() != was_sip_source) sip_sources_.reset();
   if (can_change_earliest) update_earliest_watermark();
 }
 
 void EvidenceCoverage::expect_source(const std::string& node, Timestamp now) {
-  if (sources_.try_emplace(node, Source{.role_deadline = now + kRoleTimeout, .request_time = now}).second)
-    earliest_idle_watermark_ = 0;
+  if (!sources_.try_emplace(node, Source{.role_deadline = now + kRoleTimeout, .request_time = now}).second)
+    return;
+  earliest_idle_watermark_ = 0;
+  sip_sources_.reset();
 }
 
 void EvidenceCoverage::add_binding_source(const std::string& node) {
@@ -78,8 +83,8 @@ void EvidenceCoverage::advance_time(Timestamp now, HepCoverageBySender hep_cover
     }
   };
   add_hep_coverage(local_hep_coverage_);
-  for (const auto& [name, source] : sources_) {
-    if (source.may_forward_sip()) add_hep_coverage(source.hep_coverage);
+  for (const Source* source : list_sip_sources()) {
+    if (source->may_forward_sip()) add_hep_coverage(source->hep_coverage);
   }
   extension_ =
       enclose_ranges(extension_, {previous_hep_watermark, std::min(common_hep_coverage_.watermark, now)});
@@ -94,23 +99,32 @@ void EvidenceCoverage::add_hole(Source& source, const TimeRange& range) {
   last_hole_end_ = std::max(last_hole_end_, range.end);
 }
 
+const std::vector<const EvidenceCoverage::Source*>& EvidenceCoverage::list_sip_sources() {
+  if (sip_sources_) return *sip_sources_;
+  sip_sources_.emplace();
+  for (const auto& [name, source] : sources_) {
+    if (source.is_sip_source()) sip_sources_->push_back(&source);
+  }
+  return *sip_sources_;
+}
+
 void EvidenceCoverage::update_earliest_watermark() {
   earliest_watermark_ = earliest_idle_watermark_ = earliest_unused_watermark_ = kMaxTimestamp;
-  for (const auto& [name, source] : sources_) {
-    if (source.is_periodic) earliest_watermark_ = std::min(earliest_watermark_, source.watermark);
-    if (!source.is_idle()) continue;
-    Timestamp& earliest = source.is_unused() ? earliest_unused_watermark_ : earliest_idle_watermark_;
-    earliest = std::min(earliest, source.watermark);
+  for (const Source* source : list_sip_sources()) {
+    Timestamp& earliest = source->is_periodic   ? earliest_watermark_
+                          : source->is_unused() ? earliest_unused_watermark_
+                                                : earliest_idle_watermark_;
+    earliest = std::min(earliest, source->watermark);
   }
 }
 
 void EvidenceCoverage::expire_sources(Timestamp now, absl::FunctionRef<bool(const std::string&)> is_member) {
-  std::erase_if(sources_, [&](const auto& entry) {
-    const auto& [name, source] = entry;
-    return source.watermark < now - kSourceRetention && !is_member(name);
-  });
-  for (auto& [name, source] : sources_) {
+  for (auto entry = sources_.begin(); entry != sources_.end();) {
+    auto& [name, source] = *entry;
     if (source.role_deadline < now) source.role_deadline = 0;
+    const bool is_expired = source.watermark < now - kSourceRetention && !is_member(name);
+    entry = is_expired ? sources_.erase(entry) : std::next(entry);
+    if (is_expired) sip_sources_.reset();
   }
   update_earliest_watermark();
 }

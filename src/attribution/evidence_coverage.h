@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -18,6 +19,10 @@ namespace callcap {
 // coverage starts empty, and only an update that directly follows its previous one extends it without a hole.
 class EvidenceCoverage {
  public:
+  EvidenceCoverage() = default;
+  EvidenceCoverage(EvidenceCoverage&&) = default;
+  EvidenceCoverage& operator=(EvidenceCoverage&&) = default;
+
   void add_update(const pb::PeerUpdate& update);
   // `node` counts as an idle proxy until it states its role, for some minutes at most. The caller asks it for
   // an update at `now`.
@@ -116,6 +121,7 @@ class EvidenceCoverage {
             earliest_unused_watermark_, earliest_watermark_, earliest_idle_watermark_, last_hole_end_,
             local_hep_coverage_, common_hep_coverage_, hidden_hep_delays_, local_omissions_, peer_omissions_,
             extension_);
+    sip_sources_.reset();
   }
 
  private:
@@ -137,6 +143,7 @@ class EvidenceCoverage {
     }
     // If true, it can be the only source of a binding.
     bool may_forward_sip() const { return role != pb::PeerUpdate::MEDIA && !is_unrelated; }
+    bool is_sip_source() const { return may_forward_sip() || is_periodic; }
     bool is_idle() const { return may_forward_sip() && !is_periodic; }
     bool is_unused() const { return is_idle() && role == pb::PeerUpdate::UNDETERMINED && role_deadline == 0; }
     void serialize(auto& archive) {
@@ -146,11 +153,14 @@ class EvidenceCoverage {
   };
 
   void add_hole(Source& source, const TimeRange& range);
+  const std::vector<const Source*>& list_sip_sources();
   void update_earliest_watermark();
   bool covers_local_signaling(const TimeRange& range) const;
   bool covers_nodes(FailureScope::Nodes nodes, const TimeRange& range) const;
 
   std::map<std::string, Source> sources_;
+  // The cached result of list_sip_sources. A tick then visits the proxies, and not every node of the cluster.
+  std::optional<std::vector<const Source*>> sip_sources_;
   LossHistory local_signaling_losses_;
   LossHistory local_omissions_;
   LossHistory peer_omissions_;

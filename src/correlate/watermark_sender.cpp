@@ -39,7 +39,8 @@ bool WatermarkSender::is_site_peer(const std::string& node) const {
 
 void WatermarkSender::announce_role() {
   const bool is_new_role = std::exchange(announced_role_, role_) != role_;
-  if (!state_.options.expects_site_peers) return;
+  const bool is_new_topology = std::exchange(announced_topology_, state_.topology) != state_.topology;
+  if (!state_.options.expects_site_peers || (!is_new_role && !is_new_topology)) return;
   for (const auto& [node, site] : state_.topology->get_sites()) {
     if (node == state_.options.node) continue;
     if (!is_site_peer(node)) {

@@ -34,6 +34,7 @@ class WatermarkSender {
   EngineState& state_;
   pb::PeerUpdate::Role role_ = pb::PeerUpdate::UNDETERMINED;
   pb::PeerUpdate::Role announced_role_ = pb::PeerUpdate::UNDETERMINED;
+  std::shared_ptr<const Topology> announced_topology_;  // Its sniffers have `announced_role_`.
   std::map<std::string, Timestamp> binding_times_;
   std::map<std::string, Timestamp> last_watermarks_;
 };
