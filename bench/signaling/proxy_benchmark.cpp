@@ -110,7 +110,7 @@ class MeasuredProxy {
   [[gnu::noinline]] void add_to_digest(const EngineOutput& output) {
     record_count_ += output.records.size();
     for (const pb::Record& record : output.records) digest_ = hash_text(record.SerializeAsString(), digest_);
-    for (const auto& [destination, update] : output.peer_updates)
+    for (const auto& [destination, update, send_time] : output.peer_updates)
       digest_ = hash_text(destination + update.SerializeAsString(), digest_);
     for (const EmittedFragment& fragment : output.fragments) {
       digest_ = hash_text(fragment.record.SerializeAsString(), digest_);

@@ -1,6 +1,7 @@
 // The part of Attributor that exchanges MediaItem messages with other nodes.
 #include <algorithm>
 
+#include "base/send_time.h"
 #include "correlate/attributor.h"
 #include "records/conversions.h"
 #include "records/receipts.h"
@@ -79,11 +80,19 @@ const LegId* find_probable_owner(const StreamTable& streams, const StreamRange& 
              : nullptr;
 }
 
+// True if a receiver that takes this node for a media endpoint reaches the verdict of `stream` by itself.
+bool is_implied_by_addresses(const Stream& stream) {
+  const StreamRange& range = stream.ranges.front();
+  const Evidence evidence = range.verdict.evidence;
+  return stream.ranges.size() == 1 && range.verdict.is_captured() && range.descriptor.is_signaled &&
+         (evidence == Evidence::kBothAddresses || evidence == Evidence::kRelatedStream);
+}
+
 }  // namespace
 
 void Attributor::add_media_item(const std::string& sender, const pb::MediaItem& item) {
   if (item.request().is_watermark_only()) {
-    state_.peer_updates.try_emplace(sender);
+    state_.open_peer_update(sender);
     return;
   }
   if (item.request().is_handover()) return hand_over_verdict(sender, item);
@@ -202,18 +211,24 @@ void Attributor::send_verdicts(const Stream& stream, size_t first_range_index) {
   if (!stream.is_sent || stream.key.kind == StreamKind::kIcmp ||
       !state_.find_remote_owner(destination, state_.now))
     return;
+  // Mirrors PeerTable::is_media_endpoint of the receivers.
+  has_forwarded_media_ |= stream.ranges[first_range_index].is_relayed;
+  const bool may_wait = !has_forwarded_media_ && is_implied_by_addresses(stream) &&
+                        state_.now - stream.first_time <= kMinEvaluationAge + kTickInterval;
   // Each node that has had a floating address since the range began can have received its packets.
   const TimeRange times = {stream.ranges[first_range_index].start, state_.now + 1};
   for (const AddressOwner* owner :
        state_.topology->list_owners(destination, times, AddressOwner::Basis::kSendsMedia)) {
     if (owner->node != state_.options.node)
       send_attribution(stream, first_range_index, owner->node,
-                       make_peer_key(stream, *state_.topology, state_.now));
+                       make_peer_key(stream, *state_.topology, state_.now),
+                       may_wait ? get_send_time(state_.now) : 0);
   }
 }
 
 void Attributor::send_attribution(const Stream& stream, size_t first_range_index,
-                                  const std::string& destination, const StreamKey& peer_key) {
+                                  const std::string& destination, const StreamKey& peer_key,
+                                  Timestamp send_time) {
   pb::MediaItem item = make_media_item(peer_key);
   pb::StreamAttribution& attribution = *item.mutable_attribution();
   const auto pending = std::ranges::find(stream.ranges, State::kPending, &StreamRange::state);
@@ -257,12 +272,13 @@ void Attributor::send_attribution(const Stream& stream, size_t first_range_index
     if (shared_range) sent_range.MergeFrom(to_proto(*shared_range));
   }
   // Without a range, the receiver would conclude that this node does not capture the stream.
-  if (!attribution.ranges().empty()) state_.add_media_item(destination, item);
+  if (!attribution.ranges().empty()) state_.add_media_item(destination, item, send_time);
 }
 
 void Attributor::send_watermark_requests() {
   const EvidenceCoverage::WatermarkRequests requests = state_.coverage.take_watermark_requests(state_.now);
-  for (const std::string& node : requests.other_nodes) state_.peer_updates[node].set_requests_watermark(true);
+  for (const std::string& node : requests.other_nodes)
+    state_.open_peer_update(node).set_requests_watermark(true);
   for (const std::string& node : requests.sources) {
     pb::MediaItem request;
     request.mutable_request()->set_is_watermark_only(true);

@@ -140,14 +140,15 @@ class Attributor {
   void send_verdicts(const Stream& stream, size_t first_range_index);
   // `destination` knows the stream by `peer_key`.
   void send_attribution(const Stream& stream, size_t first_range_index, const std::string& destination,
-                        const StreamKey& peer_key);
+                        const StreamKey& peer_key, Timestamp send_time = 0);
 
   EngineState& state_;
   FilterManager& filters_;
   StreamReporter& reporter_;
   const DiscardHistory& discards_;
   bool is_input_finished_ = false;
-  SplitRequests splits_;  // Of the current pass over the queued streams.
+  bool has_forwarded_media_ = false;  // It affects only send times, so checkpoints omit it.
+  SplitRequests splits_;              // Of the current pass over the queued streams.
   std::vector<BindingChange> changes_;
   std::vector<LateBinding> late_bindings_;
   std::vector<EarlierRun> earlier_runs_;

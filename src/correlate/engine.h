@@ -46,6 +46,8 @@ struct EngineOptions {
 struct AddressedPeerUpdate {
   std::string destination;
   pb::PeerUpdate update;
+  // If not 0, the update may wait for a later one until the engine reaches this time, and may be bundled.
+  Timestamp send_time = 0;
 };
 
 struct EngineOutput {

@@ -113,7 +113,7 @@ void EngineCore::claim_addresses() {
           addresses_.examine_streams(state_.streams, state_.bindings, *tracker_, state_.now,
                                      state_.coverage.has_silent_source(state_.now - kMaxWatermarkAge))) {
     for (const auto& [node, site] : get_registered_topology().get_sites()) {
-      if (node != state_.options.node) state_.peer_updates[node].MergeFrom(*update);
+      if (node != state_.options.node) state_.open_peer_update(node).MergeFrom(*update);
     }
   }
   update_topology();
@@ -368,7 +368,7 @@ void EngineCore::drain_tracker() {
               [&](RuleQuery& query) { waiting_fragments_.add_rule_query(std::move(query), *tracker_); });
   drain_items(output.peer_items, [&](PeerItem& item) {
     if (item.is_binding) watermarks_.add_destination(item.destination);
-    state_.peer_updates[item.destination].add_signaling(std::move(item.item));
+    state_.open_peer_update(item.destination, item.send_time).add_signaling(std::move(item.item));
   });
   drain_items(output.records,
               [&](pb::Record& record) { state_.output.records.push_back(std::move(record)); });
@@ -618,7 +618,7 @@ void EngineCore::finish_input() {
 
 EngineOutput EngineCore::take_output() {
   if (tracker_->get_selector_filter().has_exclusions) {
-    for (auto& [node, update] : state_.peer_updates) members_.write_losses(update);
+    for (auto& [node, addressed] : state_.peer_updates) members_.write_losses(addressed.update);
   }
   watermarks_.flush_updates();
   drain_cutter();

@@ -29,8 +29,17 @@ pb::GapRecord& EngineState::add_gap(const LegId& leg, const TimeRange& range, st
   return gap;
 }
 
-void EngineState::add_media_item(const std::string& destination, const pb::MediaItem& item) {
-  item.SerializeToString(peer_updates[destination].add_media());
+pb::PeerUpdate& EngineState::open_peer_update(const std::string& destination, Timestamp send_time) {
+  const auto [entry, is_new] = peer_updates.try_emplace(destination);
+  AddressedPeerUpdate& addressed = entry->second;
+  if (is_new) addressed.destination = destination;
+  if (is_new || send_time < addressed.send_time) addressed.send_time = send_time;
+  return addressed.update;
+}
+
+void EngineState::add_media_item(const std::string& destination, const pb::MediaItem& item,
+                                 Timestamp send_time) {
+  item.SerializeToString(open_peer_update(destination, send_time).add_media());
 }
 
 std::string format_addresses(const StreamKey& key) {

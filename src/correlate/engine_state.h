@@ -38,7 +38,7 @@ struct EngineState {
 
   EngineStatistics statistics;
   EngineOutput output;
-  std::map<std::string, pb::PeerUpdate> peer_updates;  // Not yet in `output`, by destination.
+  std::map<std::string, AddressedPeerUpdate> peer_updates;  // Not yet in `output`, by destination.
 
   // Stays true until the nodes that were cut off have delivered their backlog.
   bool is_isolated() const { return last_isolation_time != 0 && now < last_isolation_time + kMinute; }
@@ -50,7 +50,9 @@ struct EngineState {
   pb::Record& add_record(const LegId& leg, Timestamp time);
   pb::GapRecord& add_gap(const LegId& leg, const TimeRange& range, std::string_view reason,
                          std::string message);
-  void add_media_item(const std::string& destination, const pb::MediaItem& item);
+  // Returns the next update for `destination`, which gets the earliest `send_time` of these calls.
+  pb::PeerUpdate& open_peer_update(const std::string& destination, Timestamp send_time = 0);
+  void add_media_item(const std::string& destination, const pb::MediaItem& item, Timestamp send_time = 0);
 
   void serialize(auto& archive) {
     archive(now, last_packet_time, delayed_until, last_isolation_time, late_evidence_time, streams, bindings,

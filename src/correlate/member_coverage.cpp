@@ -63,7 +63,8 @@ void MemberCoverage::request_watermarks() {
   std::erase_if(expected_nodes_,
                 [&](const auto& entry) { return entry.second + kExpectationTimeout < state_.now; });
   for (const auto& [node, time] : expected_nodes_) {
-    if (state_.topology->get_sites().contains(node)) state_.peer_updates[node].set_requests_watermark(true);
+    if (state_.topology->get_sites().contains(node))
+      state_.open_peer_update(node).set_requests_watermark(true);
   }
 }
 

@@ -84,7 +84,7 @@ bool SharedAddressMonitor::is_shared(const IpAddress& address) const {
 void SharedAddressMonitor::announce_resumption(const IpAddress& address, Timestamp time) {
   for (const AddressOwner* owner : state_.topology->list_owners(address, {time - kMinute, kMaxTimestamp})) {
     if (owner->node == state_.options.node) continue;
-    pb::ResumedAddress& resumed = *state_.peer_updates[owner->node].add_resumed_addresses();
+    pb::ResumedAddress& resumed = *state_.open_peer_update(owner->node).add_resumed_addresses();
     resumed.set_address(encode_endpoint({address}));
     resumed.set_time(time);
   }

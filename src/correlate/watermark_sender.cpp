@@ -26,7 +26,7 @@ void WatermarkSender::add_omission(const TimeRange& range) {
 
 void WatermarkSender::add_peer_update(const pb::PeerUpdate& update) {
   if (update.requests_watermark() || (update.previous_watermark() == 0 && is_site_peer(update.sender())))
-    state_.peer_updates.try_emplace(update.sender());
+    state_.open_peer_update(update.sender());
 }
 
 bool WatermarkSender::is_site_peer(const std::string& node) const {
@@ -48,20 +48,21 @@ void WatermarkSender::announce_role() {
       continue;
     }
     state_.coverage.expect_source(node, state_.now);
-    if (is_new_role || !last_watermarks_.contains(node)) state_.peer_updates.try_emplace(node);
+    if (is_new_role || !last_watermarks_.contains(node)) state_.open_peer_update(node);
   }
 }
 
 void WatermarkSender::queue_watermarks() {
   announce_role();
   // An expired destination gets one more update, which tells it not to expect another.
-  for (const auto& [node, time] : binding_times_) state_.peer_updates.try_emplace(node);
+  for (const auto& [node, time] : binding_times_) state_.open_peer_update(node, state_.now);
   std::erase_if(binding_times_,
                 [&](const auto& entry) { return entry.second + kDestinationTimeout < state_.now; });
 }
 
 void WatermarkSender::flush_updates() {
-  for (auto& [node, update] : state_.peer_updates) {
+  for (auto& [node, addressed] : state_.peer_updates) {
+    pb::PeerUpdate& update = addressed.update;
     update.set_sender(state_.options.node);
     update.set_role(role_);
     Timestamp& watermark = last_watermarks_[node];
@@ -90,7 +91,7 @@ void WatermarkSender::flush_updates() {
       if (omission.end + kLossRepetitionTime > update.previous_watermark())
         *update.add_omissions() = to_proto(omission);
     }
-    state_.output.peer_updates.push_back({node, std::move(update)});
+    state_.output.peer_updates.push_back(std::move(addressed));
   }
   state_.peer_updates.clear();
 }

@@ -143,8 +143,9 @@ bool is_content_permitted(std::string_view method, const Message& request, RoleM
   if (method == kGetLogTail.name) return parse_message<pb::LogTailRequest>(request.body).node() == sender;
   // An index node forwards the bundled requests that it has authorized.
   if (method == kDeliverPeerUpdates.name && !(roles & kIndexRole)) {
+    const auto header = parse_message<pb::PeerDeliveryHeader>(request.body);
+    if (header.sender() != kDirectoryName) return (roles & kSnifferRole) && header.sender() == sender;
     const auto delivery = parse_message<pb::PeerDeliveryRequest>(request.body);
-    if (delivery.sender() != kDirectoryName) return (roles & kSnifferRole) && delivery.sender() == sender;
     // A store node sends the open questions of a log that it has taken over.
     return (roles & kStoreRole) && std::ranges::all_of(delivery.updates(), [](const pb::PeerUpdate& update) {
              return update.sender() == kDirectoryName;

@@ -1,5 +1,6 @@
 #include "signaling/binding_delivery.h"
 
+#include "base/send_time.h"
 #include "signaling/call_identity.h"
 #include "signaling/linking.h"
 
@@ -16,6 +17,8 @@ constexpr Duration kEndedBindingRetention = 30 * kSecond;
 constexpr Duration kMaxEndedBindingRetention = 5 * kMinute;
 // A leg that had no packet for this long may have ended unnoticed.
 constexpr Duration kActivityTimeout = 15 * kSecond;
+// Exceeds the time for which EvidenceCoverage trusts an endpoint's binding without a watermark.
+constexpr Duration kNewBindingAge = kSecond + kOrderingMargin;
 
 uint32_t get_binding_key(const TrackerState& state, const auto& binding) {
   return make_binding_key(binding.local, state.options.hash_key);
@@ -108,6 +111,16 @@ pb::SignalingItem make_binding_item(const TrackerState& state, const Leg& leg, T
   return item;
 }
 
+// True if the identity in an item of `leg` cannot change what the receiver captures or stores.
+bool has_neutral_identity(const Leg& leg) {
+  return leg.admission != Admission::kShed && leg.selection.is_empty();
+}
+
+// True if `delivery` is only a copy, in case its node or another sniffer has missed the SDP.
+bool is_redundant_delivery(const Leg& leg, const Delivery& delivery) {
+  return !delivery.has_watermarks && std::ranges::any_of(leg.peers, &LegPeer::sees_sdp);
+}
+
 void send_binding_start(TrackerState& state, const Leg& leg, const Binding& binding,
                         const Delivery& delivery) {
   pb::SignalingItem item = make_binding_item(state, leg, binding.range.start);
@@ -132,7 +145,12 @@ void send_binding_start(TrackerState& state, const Leg& leg, const Binding& bind
   if (binding.hep.is_late) start.set_hep_delay_milliseconds(binding.hep.age_milliseconds);
   start.set_media_type(binding.media_type);
   start.set_rtp_maps(binding.rtp_maps);
-  send_peer_item(state, delivery.node, item, delivery.has_watermarks);
+  // An SDP after the answer can bypass the other sniffers.
+  const bool is_after_answer = leg.get_answer_time() != 0 && leg.get_answer_time() < state.now;
+  const bool may_wait = has_neutral_identity(leg) && !item.has_ancestry() &&
+                        is_redundant_delivery(leg, delivery) && (leg.is_transit || !is_after_answer);
+  send_peer_item(state, delivery.node, item, delivery.has_watermarks,
+                 may_wait ? get_send_time(state.now) : 0);
   if (delivery.has_watermarks) ++state.watermarked_binding_counts[delivery.node];
 }
 
@@ -151,7 +169,13 @@ void end_delivery(TrackerState& state, Leg& leg, const SdpBinding& binding, cons
   item.set_ended_binding_id(binding.id);
   item.set_answer_time(binding.answer_time);
   item.set_is_ended_by_message(binding.is_ended_by_message);
-  send_peer_item(state, delivery.node, item, delivery.has_watermarks);
+  // The receiver draws no conclusion from a missing end before it has a watermark, except in a new binding.
+  const bool may_wait =
+      has_neutral_identity(leg) &&
+      (delivery.has_watermarks ||
+       (is_redundant_delivery(leg, delivery) && binding.range.end > binding.range.start + kNewBindingAge));
+  send_peer_item(state, delivery.node, item, delivery.has_watermarks,
+                 may_wait ? get_send_time(state.now) : 0);
 }
 
 Binding expand_binding(const Leg& leg, const SdpBinding& binding) {

@@ -1,5 +1,6 @@
 #include "signaling/call_identity.h"
 
+#include "base/send_time.h"
 #include "records/conversions.h"
 #include "signaling/early_refusal.h"
 #include "signaling/previous_calls.h"
@@ -17,6 +18,7 @@ constexpr Duration kIdleTimeout = 15 * kSecond;
 // A media node repeats its report while the media runs. Without a report for the timeout, it has failed.
 constexpr Duration kMediaReportInterval = 30 * kSecond;
 constexpr Duration kMediaReportTimeout = 2 * kMediaReportInterval;
+constexpr Duration kMaxMediaReportDelay = 5 * kSecond;
 // A leg with neither signaling nor media this long after a signaling loss probably ended during the loss.
 constexpr Duration kRecountDelay = 8 * kSecond;
 // A peer's call starts further ahead of this node's time only while the node reads a backlog.
@@ -88,9 +90,10 @@ void traverse_linked_legs(TrackerState& state, Leg& first, const auto& visitor) 
   });
 }
 
-void send_to_peers(TrackerState& state, const Leg& leg, const pb::SignalingItem& item, NodeId source) {
+void send_to_peers(TrackerState& state, const Leg& leg, const pb::SignalingItem& item, NodeId source,
+                   Timestamp send_time = 0) {
   for (const LegPeer& peer : leg.peers) {
-    if (peer.node != source) send_peer_item(state, peer.node, item);
+    if (peer.node != source) send_peer_item(state, peer.node, item, /*has_watermarks=*/false, send_time);
   }
 }
 
@@ -164,9 +167,9 @@ pb::SignalingItem make_peer_item(const TrackerState& state, const Leg& leg) {
 }
 
 void send_peer_item(TrackerState& state, NodeId destination, const pb::SignalingItem& item,
-                    bool has_watermarks) {
+                    bool has_watermarks, Timestamp send_time) {
   state.output.peer_items.push_back(
-      {state.node_names[destination], item.SerializeAsString(), has_watermarks});
+      {state.node_names[destination], item.SerializeAsString(), has_watermarks, send_time});
 }
 
 void report_hep_copy(TrackerState& state, const Hop& hop, bool is_initial_invite) {
@@ -320,11 +323,14 @@ void apply_media_state(TrackerState& state, Leg& first, const pb::SignalingItem:
   traverse_linked_legs(state, first, [&](Leg& leg) {
     if (media.time() <= leg.media_state_time) return false;
     leg.media_state_time = media.time();
-    leg.is_media_stopped = media.is_stopped();
+    const bool is_repetition =
+        !std::exchange(leg.is_media_stopped, media.is_stopped()) && !media.is_stopped();
     update_leg_count(state, leg);
     pb::SignalingItem item = make_peer_item(state, leg);
     *item.mutable_media_state() = media;
-    send_to_peers(state, leg, item, &leg == &first ? source : kNoNode);
+    // A repetition has until kMediaReportTimeout for all its hops.
+    const Timestamp send_time = get_send_time(state.now, source == kNoNode ? kMaxMediaReportDelay : kSecond);
+    send_to_peers(state, leg, item, &leg == &first ? source : kNoNode, is_repetition ? send_time : 0);
     return true;
   });
 }

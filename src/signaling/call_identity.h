@@ -9,7 +9,7 @@ namespace callcap::signaling {
 // Returns an item that states the identity of `leg`.
 pb::SignalingItem make_peer_item(const TrackerState& state, const Leg& leg);
 void send_peer_item(TrackerState& state, NodeId destination, const pb::SignalingItem& item,
-                    bool has_watermarks = false);
+                    bool has_watermarks = false, Timestamp send_time = 0);
 // Sends `item`, which has no leg, to all other nodes.
 void broadcast_peer_item(TrackerState& state, pb::SignalingItem item);
 // Tells a node that sees only the TLS records of `hop` that this node has HEP copies of them.

@@ -93,6 +93,7 @@ struct PeerItem {
   std::string destination;
   std::string item;         // An element of PeerUpdate.signaling.
   bool is_binding = false;  // The destination needs this node's watermarks.
+  Timestamp send_time = 0;  // As in AddressedPeerUpdate.
 };
 
 // A pb::SignalingItem::RuleQuery from or to `node`.

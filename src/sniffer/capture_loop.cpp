@@ -132,7 +132,7 @@ Task<> CaptureLoop::run_capture() {
     recent_drops_.add_events(loop.get_monotonic_time(), result.dropped_packet_count);
     recent_detachments_.add_events(loop.get_monotonic_time(), result.was_hook_inactive);
     outbox_.send_updates(
-        make_queued_updates(std::move(result.peer_updates), result.batch_sequence, result.time));
+        make_queued_updates(std::move(result.peer_updates), result.batch_sequence, result.time), result.time);
     if (result.batch) co_await append_batch(*std::move(result.batch), std::move(encoded_batch));
 
     const Duration delay = result.next_poll_time - loop.get_monotonic_time();

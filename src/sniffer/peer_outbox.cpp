@@ -21,9 +21,8 @@ constexpr Duration kFastRetryDelay = 100 * kMillisecond;
 constexpr Duration kSlowRetryDelay = kSecond;
 constexpr Duration kIsolationTimeout = 10 * kSecond;
 
-bool has_only_watermark(const pb::PeerDeliveryRequest& request) {
-  return request.updates_size() == 1 && request.updates(0).signaling().empty() &&
-         request.updates(0).media().empty();
+bool may_be_bundled(const pb::QueuedPeerUpdate& queued) {
+  return queued.send_time() != 0 || (queued.update().signaling().empty() && queued.update().media().empty());
 }
 
 // True if the receiver's verdicts can depend on an item of `update`.
@@ -61,6 +60,7 @@ std::vector<pb::QueuedPeerUpdate> make_queued_updates(std::vector<AddressedPeerU
     queued.set_destination(std::move(addressed.destination));
     queued.set_batch_sequence(batch_sequence);
     queued.set_queued_at(time);
+    queued.set_send_time(addressed.send_time);
     *queued.mutable_update() = std::move(addressed.update);
   }
   return queued_updates;
@@ -88,8 +88,7 @@ void remove_delivered_updates(const pb::BatchMetadata& metadata, std::vector<pb:
   });
 }
 
-void PeerOutbox::send_updates(std::vector<pb::QueuedPeerUpdate> updates) {
-  std::vector<Channel*> changed_channels;
+void PeerOutbox::send_updates(std::vector<pb::QueuedPeerUpdate> updates, Timestamp engine_time) {
   for (pb::QueuedPeerUpdate& update : updates) {
     auto& [destination, channel] = *channels_.try_emplace(update.destination()).first;
     if (channel.updates.empty()) {
@@ -118,14 +117,20 @@ void PeerOutbox::send_updates(std::vector<pb::QueuedPeerUpdate> updates) {
     if (destination == kDirectoryName) {
       directory_handler_(channel.first_number + channel.updates.size() - 1, channel.updates.back());
     } else {
-      changed_channels.push_back(&channel);
+      if (channel.send_time == kMaxTimestamp) waiting_channels_.push_back(&channel);
+      channel.send_time = std::min(channel.send_time, channel.updates.back().send_time());
     }
   }
   while (backlog_size_ > kMaxPeerBacklogSize) {
     drop_first_update(
         std::ranges::max_element(channels_, {}, [](const auto& entry) { return entry.second.size; })->second);
   }
-  for (Channel* channel : changed_channels) send_unsent(*channel);
+  std::erase_if(waiting_channels_, [&](Channel* channel) {
+    if (channel->send_time > engine_time) return false;
+    channel->send_time = kMaxTimestamp;
+    send_unsent(*channel);
+    return true;
+  });
 }
 
 void PeerOutbox::acknowledge_directory_updates(uint64_t last_number) {
@@ -172,7 +177,10 @@ Task<bool> PeerOutbox::send_request(Channel& channel, size_t size_limit) {
   request.set_first_number(std::max(channel.direct_end_number, channel.first_number));
   request.set_first_retained_number(channel.first_number);
   size_t index = request.first_number() - channel.first_number;
+  // Updates that an earlier request had are sent directly.
+  bool is_bundled = size_limit > 0 && request.first_number() >= channel.sent_end_number;
   for (size_t size = 0; index < channel.updates.size() && size < size_limit; ++index) {
+    is_bundled &= may_be_bundled(channel.updates[index]);
     *request.add_updates() = channel.updates[index].update();
     size += channel.updates[index].ByteSizeLong();
   }
@@ -181,7 +189,7 @@ Task<bool> PeerOutbox::send_request(Channel& channel, size_t size_limit) {
 
   const std::string node = channel.updates.front().destination();
   StatusOr<pb::Empty> response;
-  if (has_only_watermark(request)) {
+  if (is_bundled && index == channel.updates.size()) {
     response =
         co_await context_.peers.call_bundled_rpc(node, node, kDeliverPeerUpdates, request, kRequestTimeout);
   } else {

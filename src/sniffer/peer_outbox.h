@@ -28,8 +28,9 @@ class PeerOutbox {
   explicit PeerOutbox(NodeContext& context)
       : context_(context), session_id_(context.loop.generate_random()) {}
 
-  // Sends one request to each destination of `updates`.
-  void send_updates(std::vector<pb::QueuedPeerUpdate> updates);
+  // Queues `updates`, and sends one request to each destination that has an update whose send_time is at most
+  // `engine_time`.
+  void send_updates(std::vector<pb::QueuedPeerUpdate> updates, Timestamp engine_time = kMaxTimestamp);
 
   // The updates for kDirectoryName go to `handler`, with consecutive numbers, and stay until they are
   // acknowledged.
@@ -57,7 +58,8 @@ class PeerOutbox {
     uint64_t sent_end_number = 0;  // No request has had this update or a later one.
     // Later updates may be in a bundle. The next request repeats them, because it can overtake that bundle.
     uint64_t direct_end_number = 0;
-    uint64_t last_received_number = 0;  // The receiver has the updates up to this one, but not in its log.
+    uint64_t last_received_number = 0;    // The receiver has the updates up to this one, but not in its log.
+    Timestamp send_time = kMaxTimestamp;  // The earliest of the updates that wait.
     bool is_retrying = false;
     bool is_periodic = false;  // As the latest update.
     // The receiver can be waiting for one of the updates without asking, which would add a new one.
@@ -80,7 +82,8 @@ class PeerOutbox {
   SiteMonitor sites_{context_};
   std::map<std::string, Channel> channels_;
   std::map<std::string_view, const Channel*>
-      busy_channels_;  // Those with updates. Keys are those of `channels_`.
+      busy_channels_;                       // Those with updates. Keys are those of `channels_`.
+  std::vector<Channel*> waiting_channels_;  // Those with a `send_time`.
   size_t backlog_size_ = 0;
   Timestamp last_acknowledgement_time_ = 0;  // Monotonic.
   uint64_t dropped_count_ = 0;

@@ -159,7 +159,7 @@ class Splitter {
   Status collect_output(const std::string& name, Node& node) {
     EngineOutput output = node.engine->take_output();
     node.complete_until = output.complete_until;
-    for (const auto& [destination, update] : output.peer_updates) {
+    for (const auto& [destination, update, send_time] : output.peer_updates) {
       if (destination == kDirectoryName) node.engine->add_peer_update(route_to_all_nodes(update));
       const auto peer = nodes_.find(destination);
       if (peer != nodes_.end() && !peer->second.is_finished) peer->second.engine->add_peer_update(update);

@@ -171,11 +171,12 @@ void Fabric::run_step() {
     if (node.partition.contains(now_)) node.engine->report_isolation();
     node.engine->advance_time(now_);
     collect_output(node);
-    while (!node.outbox.empty() && node.outbox.front().first <= now_ && !node.partition.contains(now_)) {
-      const AddressedPeerUpdate& message = node.outbox.front().second;
-      nodes_.at(message.destination).engine->add_peer_update(message.update);
-      node.outbox.pop_front();
-    }
+    if (node.partition.contains(now_)) continue;
+    std::erase_if(node.outbox, [&](const auto& entry) {
+      const auto& [arrival_time, message] = entry;
+      if (arrival_time <= now_) nodes_.at(message.destination).engine->add_peer_update(message.update);
+      return arrival_time <= now_;
+    });
   }
 }
 
@@ -213,8 +214,14 @@ void Fabric::replace_engine(std::string_view address) {
 
 void Fabric::collect_output(Node& node) const {
   EngineOutput output = node.engine->take_output();
-  for (const AddressedPeerUpdate& update : output.peer_updates)
-    node.outbox.emplace_back(now_ + kChannelDelay, update);
+  for (const AddressedPeerUpdate& update : output.peer_updates) {
+    const Timestamp arrival_time = std::max(now_, update.send_time) + kChannelDelay;
+    // As in PeerOutbox, a request includes the updates that wait.
+    for (auto& [earlier_time, earlier] : node.outbox) {
+      if (earlier.destination == update.destination) earlier_time = std::min(earlier_time, arrival_time);
+    }
+    node.outbox.emplace_back(arrival_time, update);
+  }
   std::ranges::move(output.peer_updates, std::back_inserter(node.sent_updates));
   EXPECT_EQ(node.engine->get_statistics().unaccounted_packet_count, 0);
   std::ranges::move(output.fragments, std::back_inserter(node.fragments));

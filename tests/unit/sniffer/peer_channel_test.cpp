@@ -236,6 +236,42 @@ TEST_F(PeerChannelTest, WatermarkInAPausedHubDelaysNoBinding) {
   EXPECT_EQ(outbox->get_backlog_size(), 0U);
 }
 
+TEST_F(PeerChannelTest, UpdateWaitsForItsSendTimeOrForALaterUpdate) {
+  const auto send_waiting_update = [&](Timestamp send_time) {
+    AddressedPeerUpdate addressed{.destination = "receiver", .send_time = send_time};
+    addressed.update.set_watermark(sent_count++);
+    addressed.update.add_signaling("binding");
+    outbox->send_updates(make_queued_updates({addressed}, 1, cluster.get_time()), /*engine_time=*/1);
+  };
+  const auto run_and_commit = [&] {
+    for (int step = 0; step < 10; ++step) {
+      cluster.run_for(100 * kMillisecond);
+      receive_and_commit();
+    }
+  };
+  const uint64_t& direct_request_count = cluster.get_links().request_counts[kDeliverPeerUpdates.name];
+  send_waiting_update(5);
+  send_waiting_update(3);
+  outbox->send_updates({}, /*engine_time=*/2);
+  run_and_commit();
+  EXPECT_THAT(received, testing::IsEmpty());
+  pb::LogCheckpoint checkpoint;
+  outbox->save_updates(checkpoint);
+  EXPECT_EQ(checkpoint.peer_updates_size(), 2);
+
+  outbox->send_updates({}, /*engine_time=*/3);
+  run_and_commit();
+  EXPECT_THAT(received, testing::ElementsAre(0, 1));
+  EXPECT_EQ(direct_request_count, 0U);
+
+  send_waiting_update(10);
+  send_waiting_update(0);
+  run_and_commit();
+  EXPECT_THAT(received, testing::ElementsAre(0, 1, 2, 3));
+  EXPECT_EQ(direct_request_count, 1U);
+  EXPECT_EQ(outbox->get_backlog_size(), 0U);
+}
+
 TEST_F(PeerChannelTest, ReceiverThatCannotCommitIsNotSuspected) {
   send_watermark();
   const Peers& peers = cluster.get_node("sender").get_context().peers;
