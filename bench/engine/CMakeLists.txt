@@ -3,3 +3,8 @@ target_include_directories(engine_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 if(NOT CALLCAP_SANITIZERS)
   target_link_libraries(engine_benchmark PRIVATE jemalloc)
 endif()
+
+callcap_add_benchmark(cluster_benchmark SOURCES cluster_benchmark.cpp DEPENDS callcap_sniffer callcap_traffic)
+if(NOT CALLCAP_SANITIZERS)
+  target_link_libraries(cluster_benchmark PRIVATE jemalloc)
+endif()

@@ -29,6 +29,7 @@ LIVE_PROGRAMS = ("hook_benchmark", "index_benchmark", "call_records_benchmark")
 TEXT_PROGRAMS = {
     "tracker_benchmark": ([], [r"(\d+) packets", r"(\d+) records", r"(\d+) peer items"]),
     "proxy_benchmark": ([], [r"admitted: ([\d.]+) us", r"shed: ([\d.]+) us", r"refused early: ([\d.]+) us"]),
+    "cluster_benchmark": (["--seconds=30"], [r"relay: ([\d.]+) ms/s", r"gateway: .* (\d+) observations/s"]),
     "index_benchmark": (
         ["--prefill-calls=1000", "--call-rate=20", "--warmup-seconds=1", "--phase-seconds=1"],
         [r"(\d+) bytes per call", r"(\d+) records/s", r"(\d+) queries", r"(\d+) rows copied"]),
