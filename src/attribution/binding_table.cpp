@@ -2,8 +2,12 @@
 
 #include <algorithm>
 
+#include "base/prefetch_stages.h"
+
 namespace callcap {
 namespace {
+
+constexpr size_t kMaxPrefetchedCount = 8;
 
 void insert_binding(auto& bindings, const MediaBinding& binding) {
   bindings.insert(std::ranges::lower_bound(bindings, binding.id, {}, &MediaBinding::id), &binding);
@@ -81,6 +85,8 @@ MediaBinding make_media_binding(Binding binding) {
 }
 
 std::optional<MediaBinding> BindingTable::store_binding(const MediaBinding& binding, Timestamp now) {
+  prefetch_index(binding.local, binding.peer);
+  bindings_by_local_.prefetch(binding.local_rtcp);
   std::optional<MediaBinding> previous;
   const auto [position, is_new] = entries_.try_emplace(binding.id);
   Entry& entry = position->second;
@@ -105,6 +111,7 @@ BindingList BindingTable::list_received_offers() const {
     if (!entry.binding->has_local() && entry.binding->range.end == kMaxTimestamp)
       offers.push_back(entry.binding.get());
   }
+  std::ranges::sort(offers, {}, &MediaBinding::id);
   return offers;
 }
 
@@ -121,6 +128,7 @@ Timestamp BindingTable::find_reuse_time(const CallReference& call) const {
   Timestamp time = 0;
   const auto entry = bindings_by_leg_.find(call.leg);
   if (entry == bindings_by_leg_.end()) return time;
+  for (const MediaBinding* other : entry->second.bindings) prefetch_memory(other, sizeof(MediaBinding));
   for (const MediaBinding* other : entry->second.bindings) {
     if (other->call.reuse_time <= call.time) time = std::max(time, other->call.reuse_time);
     if (other->is_inherited && other->range.start < call.call_start - kTimeTolerance)
@@ -132,11 +140,36 @@ Timestamp BindingTable::find_reuse_time(const CallReference& call) const {
 }
 
 void BindingTable::expire_bindings(Timestamp now, const std::function<bool(const MediaBinding&)>& is_needed) {
-  absl::erase_if(entries_, [&](const auto& item) {
-    if (item.second.expiry_time > now || is_needed(*item.second.binding)) return false;
-    remove_from_indexes(*item.second.binding);
-    return true;
-  });
+  std::vector<std::pair<uint64_t, const MediaBinding*>> expired;
+  for (const auto& [id, entry] : entries_) {
+    if (entry.expiry_time <= now) expired.emplace_back(id, entry.binding.get());
+  }
+  std::ranges::sort(expired);
+  const auto get_binding = [&](size_t index) { return expired[index].second; };
+  run_prefetch_stages(
+      expired.size(), [&](size_t index) { prefetch_memory(get_binding(index), sizeof(MediaBinding)); },
+      [&](size_t index) {
+        const MediaBinding& binding = *get_binding(index);
+        prefetch_index(binding.local, binding.peer);
+        bindings_by_local_.prefetch(binding.local_rtcp);
+        bindings_by_leg_.prefetch(binding.call.leg);
+      },
+      [&](size_t index) {
+        if (is_needed(*get_binding(index))) return;
+        remove_from_indexes(*get_binding(index));
+        entries_.erase(entries_.find(expired[index].first));
+      });
+}
+
+void BindingTable::prefetch_index(const Endpoint& local, const Endpoint& peer) const {
+  bindings_by_local_.prefetch(local);
+  bindings_by_peer_.prefetch(get_even_port(peer));
+}
+
+void BindingTable::prefetch_bindings(const Endpoint& local, size_t size) const {
+  const auto bindings = find_bindings(local);
+  for (const MediaBinding* binding : bindings.first(std::min(bindings.size(), kMaxPrefetchedCount)))
+    prefetch_memory(binding, size);
 }
 
 const MediaBinding* BindingTable::find_binding(uint64_t id) const {
@@ -199,7 +232,7 @@ void BindingTable::add_expired_media(const CallReference& call, const Endpoint& 
                                      Timestamp last_time) {
   for (const MediaBinding* binding : list_call_bindings(call, local)) {
     if (last_time <= std::max(binding->expired_media_time, binding->range.start + kTimeTolerance)) continue;
-    MediaBinding& stored = *entries_.at(binding->id).binding;
+    MediaBinding& stored = *entries_.find(binding->id)->second.binding;
     stored.expired_media_time = last_time;
     stored.expired_media_peer = peer;
   }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
@@ -11,6 +10,7 @@
 
 #include "attribution/call_reference.h"
 #include "base/address.h"
+#include "base/dense_map.h"
 #include "signaling/tracker_output.h"
 
 namespace callcap {
@@ -110,6 +110,10 @@ class BindingTable {
   void add_expired_media(const CallReference& call, const Endpoint& local, const Endpoint& peer,
                          Timestamp last_time);
 
+  // Start to load the index entries of a stream's endpoints into the CPU cache, and then their bindings.
+  void prefetch_index(const Endpoint& local, const Endpoint& peer) const;
+  void prefetch_bindings(const Endpoint& local, size_t size = sizeof(MediaBinding)) const;
+
   // Returns null if the binding has expired.
   const MediaBinding* find_binding(uint64_t id) const;
   // Returns the bindings whose RTP or RTCP address is `local`, by id.
@@ -156,7 +160,7 @@ class BindingTable {
   void add_to_indexes(const MediaBinding& binding);
   void remove_from_indexes(const MediaBinding& binding);
 
-  absl::btree_map<uint64_t, Entry> entries_;
+  DenseMap<uint64_t, Entry> entries_;
   EndpointIndex bindings_by_local_;
   EndpointIndex bindings_by_peer_;
   EndpointIndex tapped_bindings_by_port_;

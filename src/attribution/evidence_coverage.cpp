@@ -105,7 +105,7 @@ void EvidenceCoverage::update_earliest_watermark() {
 }
 
 void EvidenceCoverage::expire_sources(Timestamp now, absl::FunctionRef<bool(const std::string&)> is_member) {
-  std::erase_if(sources_, [&](const auto& entry) {
+  sources_.erase_if([&](const auto& entry) {
     const auto& [name, source] = entry;
     return source.watermark < now - kSourceRetention && !is_member(name);
   });
@@ -229,6 +229,7 @@ EvidenceCoverage::WatermarkRequests EvidenceCoverage::take_watermark_requests(Ti
       }
     }
   }
+  std::ranges::sort(requests.other_nodes);
   for (const std::string& name : requests.sources) {
     if (const auto source = sources_.find(name); source != sources_.end()) source->second.is_requested = true;
   }

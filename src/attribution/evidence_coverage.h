@@ -2,12 +2,12 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <map>
 #include <set>
 #include <string>
 
 #include "attribution/binding_table.h"
 #include "attribution/failure_scope.h"
+#include "base/dense_map.h"
 #include "base/loss_history.h"
 #include "proto/peer.pb.h"
 #include "sip_input/hep_coverage.h"
@@ -150,7 +150,7 @@ class EvidenceCoverage {
   bool covers_local_signaling(const TimeRange& range) const;
   bool covers_nodes(FailureScope::Nodes nodes, const TimeRange& range) const;
 
-  std::map<std::string, Source> sources_;
+  DenseMap<std::string, Source> sources_;
   LossHistory local_signaling_losses_;
   LossHistory local_omissions_;
   LossHistory peer_omissions_;

@@ -110,7 +110,7 @@ const UpstreamAttribution& PeerTable::add_attribution(const std::string& sender,
 }
 
 void PeerTable::expire_entries(Timestamp now, const std::function<bool(const StreamKey&)>& is_needed) {
-  absl::erase_if(attributions_, [&](const auto& entry) {
+  attributions_.erase_if([&](const auto& entry) {
     return entry.second.update_time + kAttributionRetention < now && !is_needed(entry.first);
   });
 }

@@ -1,11 +1,10 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <functional>
 #include <map>
 
 #include "attribution/stream_history.h"
+#include "base/dense_map.h"
 #include "base/topology.h"
 #include "proto/correlate.pb.h"
 
@@ -53,8 +52,8 @@ class PeerTable {
     bool has_forwarded_media = false;
   };
 
-  std::map<std::string, Peer> peers_;
-  absl::btree_map<StreamKey, UpstreamAttribution> attributions_;
+  DenseMap<std::string, Peer> peers_;
+  DenseMap<StreamKey, UpstreamAttribution> attributions_;
 };
 
 }  // namespace callcap

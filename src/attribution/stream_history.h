@@ -212,6 +212,11 @@ struct StreamHistory {
   }
 };
 
+// Most streams have one range.
+inline void prefetch_first_range(const StreamHistory& stream) {
+  if (!stream.ranges.empty()) prefetch_memory(stream.ranges.data(), sizeof(StreamRange));
+}
+
 // True if a range of `later` continues the RTP of `earlier`, which has stopped, after a change of one
 // address.
 bool is_successor(const StreamHistory& earlier, const StreamHistory& later, size_t range_index);

@@ -192,8 +192,7 @@ std::optional<pb::PeerUpdate> AddressTable::examine_streams(const StreamTable& s
   if (is_renewal_due) unbound_stream_count_ = 0;
   for (uint32_t index = 0; index < streams.get_slot_count(); ++index) {
     const Stream& stream = streams.get_slot(index);
-    prefetch_line(&stream.first_time, 16 * sizeof(Stream));
-    const Duration age = now - stream.first_time;
+    const Duration age = now - streams.get_first_time(index);
     if ((age > kNewStreamAge && !is_renewal_due) || stream.ranges.empty()) continue;
     const StreamKey& key = stream.key;
     if (key.kind == StreamKind::kIcmp) continue;

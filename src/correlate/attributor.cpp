@@ -226,6 +226,10 @@ void trace_binding(const EngineState& state, const MediaBinding& binding) {
 
 void Attributor::add_binding(MediaBinding binding) {
   trace_binding(state_, binding);
+  for (const Endpoint& endpoint : {binding.local, binding.local_rtcp, binding.peer, binding.peer_rtcp})
+    filters_.prefetch_filter(endpoint);
+  state_.streams.prefetch_slots(binding.local);
+  state_.streams.prefetch_slots(binding.local_rtcp);
   state_.coverage.add_binding_source(binding.sender);
   binding.is_tapped = state_.topology->get_sites().empty();
   if (std::optional<MediaBinding> translated = update_translated_binding(state_.bindings, binding))
@@ -468,7 +472,7 @@ void Attributor::update_identity(const MediaBinding& previous, const MediaBindin
       Stream& stream = state_.streams.get_slot(index);
       for (StreamRange& range : stream.ranges) {
         if (!range.verdict.is_attributed_to(previous.call)) continue;
-        stream.needs_shed_filter |= binding.is_shed;
+        if (binding.is_shed) state_.streams.request_shed_filter(stream);
         set_root(range.verdict, binding.call.root);
         range.verdict.is_shed |= binding.is_shed;
       }
@@ -771,7 +775,7 @@ void Attributor::set_verdict(Stream& stream, size_t range_index, Evaluation& eva
   report_released_packets(stream, range_index, verdict);
   const bool was_provisional = range.state == State::kProvisional;
   range.verdict = std::move(verdict);
-  stream.needs_shed_filter |= range.verdict.is_shed;
+  if (range.verdict.is_shed) state_.streams.request_shed_filter(stream);
   reporter_.add_verdict(stream, range_index, evaluation.matches);
   if (range.verdict.is_captured() && !range.is_continuous && stream.key.kind != StreamKind::kIcmp) {
     const bool has_own_binding = std::ranges::any_of(evaluation.matches, [&](const BindingMatch& match) {

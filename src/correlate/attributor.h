@@ -121,6 +121,8 @@ class Attributor {
   void hand_over_verdict(const std::string& sender, const pb::MediaItem& request_item);
   void answer_request(const std::string& sender, const pb::MediaItem& request_item);
 
+  // Starts to load what the due evaluations of `streams` will read into the CPU cache.
+  void prefetch_evidence(std::span<Stream* const> streams) const;
   // Evaluates the queued streams, and then the scheduled ones by their due time, each within a budget.
   void evaluate_due_streams();
   void evaluate_stream(Stream& stream, Selection selection, Duration minimum_age = 0);

@@ -5,6 +5,7 @@
 #include <future>
 
 #include "base/directory_name.h"
+#include "base/prefetch_stages.h"
 #include "correlate/bridge_search.h"
 #include "correlate/call_tail.h"
 #include "correlate/inherited_media.h"
@@ -289,6 +290,12 @@ bool EngineCore::exceeds_memory(size_t percent, StreamKind kind, bool is_new_str
 
 bool EngineCore::admit_media(const StreamKey& key) {
   const Stream* stream = state_.streams.find_stream(key);
+  // The recorder reads these next for RTCP, whose streams are never in the cache.
+  if (stream && key.kind == StreamKind::kRtcp) {
+    prefetch_memory(stream, sizeof(Stream));
+    if (!stream->ranges.empty()) prefetch_memory(&stream->ranges.back().verdict, sizeof(Verdict));
+    state_.bindings.prefetch_index(stream->get_local_endpoint(), stream->get_remote_endpoint());
+  }
   const auto exceeds_limits = [&](size_t percent) {
     return exceeds_memory(percent, key.kind,
                           !stream || stream->counters.packet_count < kNewStreamPacketCount) ||
@@ -567,31 +574,38 @@ void EngineCore::refresh_legs() {
   if (phase == 0) {
     for (const std::string& node : tracker_->get_binding_destinations()) watermarks_.add_destination(node);
   }
-  // Each pass has independent loads, whose cache misses overlap.
-  std::vector<const Stream*> streams;
-  for (uint32_t index = phase; index < state_.streams.get_slot_count(); index += kTicksPerSlice) {
-    const Stream& stream = state_.streams.get_slot(index);
-    if (stream.ranges.empty() || stream.last_time < state_.now - kSliceDuration) continue;
-    prefetch_memory(&stream.key, sizeof(StreamKey));
-    prefetch_memory(&stream.ranges.back().verdict, sizeof(Verdict));
-    streams.push_back(&stream);
-  }
-  std::vector<std::pair<const Verdict*, const CallReference*>> candidates;
-  for (const Stream* stream : streams) {
-    std::span bindings = state_.bindings.find_bindings(stream->get_local_endpoint());
-    BindingList own_bindings;
-    if (bindings.size() > kMaxUnsharedCount)
-      bindings = own_bindings = state_.bindings.list_call_bindings(stream->ranges.back().verdict.get_call());
-    for (const MediaBinding* binding : bindings) {
-      prefetch_memory(&binding->call, sizeof(CallReference));
-      candidates.emplace_back(&stream->ranges.back().verdict, &binding->call);
-    }
-  }
-  std::optional<LegId> previous_leg;
-  for (const auto& [verdict, call] : candidates) {
-    if (verdict->is_attributed_to(*call) && std::exchange(previous_leg, call->leg) != call->leg)
-      tracker_->refresh_leg(call->leg);
-  }
+  const size_t count = (state_.streams.get_slot_count() + kTicksPerSlice - 1 - phase) / kTicksPerSlice;
+  const auto get_stream = [&](size_t index) -> const Stream& {
+    return state_.streams.get_slot(phase + index * kTicksPerSlice);
+  };
+  const auto for_active_stream = [&](auto visit_stream) {
+    return [&, visit_stream](size_t index) {
+      const Stream& stream = get_stream(index);
+      if (!stream.ranges.empty() && stream.last_time >= state_.now - kSliceDuration) visit_stream(stream);
+    };
+  };
+  std::vector<LegId> legs;
+  run_prefetch_stages(
+      count, [&](size_t index) { prefetch_memory(&get_stream(index), sizeof(StreamHistory)); },
+      for_active_stream([&](const Stream& stream) {
+        prefetch_memory(&stream.ranges.back().verdict, sizeof(Verdict));
+        state_.bindings.prefetch_index(stream.get_local_endpoint(), stream.get_remote_endpoint());
+      }),
+      for_active_stream([&](const Stream& stream) {
+        state_.bindings.prefetch_bindings(stream.get_local_endpoint(), offsetof(MediaBinding, local));
+      }),
+      for_active_stream([&](const Stream& stream) {
+        const Verdict& verdict = stream.ranges.back().verdict;
+        std::span bindings = state_.bindings.find_bindings(stream.get_local_endpoint());
+        BindingList own_bindings;
+        if (bindings.size() > kMaxUnsharedCount)
+          bindings = own_bindings = state_.bindings.list_call_bindings(verdict.get_call());
+        for (const MediaBinding* binding : bindings) {
+          if (verdict.is_attributed_to(binding->call)) legs.push_back(binding->call.leg);
+        }
+      }));
+  legs.erase(std::ranges::unique(legs).begin(), legs.end());
+  tracker_->refresh_legs(legs);
 }
 
 void EngineCore::finish_input() {

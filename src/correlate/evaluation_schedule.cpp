@@ -11,6 +11,8 @@ using State = StreamRange::State;
 // Of Evaluation::cost, for the queued streams of one tick, and again for the scheduled ones. It is about 5 ms
 // of CPU time. A budget in time would make a replay differ.
 constexpr uint64_t kCostPerTick = 100'000;
+// The evidence of more streams would leave the cache before its use.
+constexpr size_t kMaxPrefetchedStreamCount = 1024;
 
 // True if no known call can own the range, which only new evidence changes.
 bool has_no_candidate(const StreamRange& range) {
@@ -48,6 +50,20 @@ bool delays_slice(const Stream& stream, Timestamp now) {
 
 }  // namespace
 
+void Attributor::prefetch_evidence(std::span<Stream* const> streams) const {
+  std::vector<const Stream*> due_streams;
+  for (const Stream* stream : streams.first(std::min(streams.size(), kMaxPrefetchedStreamCount))) {
+    if (stream->ranges.empty() || !is_due(stream->ranges.back(), state_.now)) continue;
+    due_streams.push_back(stream);
+    state_.bindings.prefetch_index(stream->key.source, stream->key.destination);
+    state_.bindings.prefetch_index(stream->key.destination, stream->key.source);
+    state_.streams.prefetch_slots(stream->key.source);
+    state_.streams.prefetch_slots(stream->key.destination);
+    filters_.prefetch_filter(stream->get_local_endpoint());
+  }
+  for (const Stream* stream : due_streams) state_.bindings.prefetch_bindings(stream->get_local_endpoint());
+}
+
 void Attributor::evaluate_due_streams() {
   const uint64_t& cost = state_.evaluation_cost;
   uint64_t cost_limit = cost + kCostPerTick;
@@ -56,9 +72,11 @@ void Attributor::evaluate_due_streams() {
   std::vector<Stream*> sent_streams;
   for (const StreamId id : state_.streams.take_queued_streams()) {
     Stream* stream = state_.streams.find_stream(id);
+    prefetch_first_range(*stream);
     (stream->is_received ? queued : sent_streams).push_back(stream);
   }
   queued.insert(queued.end(), sent_streams.begin(), sent_streams.end());
+  prefetch_evidence(queued);
   for (Stream* stream : queued) {
     if (cost < cost_limit) {
       evaluate_stream(*stream, Selection::kDue);

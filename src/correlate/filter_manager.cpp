@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/prefetch_stages.h"
+
 namespace callcap {
 namespace {
 
@@ -33,10 +35,12 @@ bool is_complete_replay(const Stream& filtered, const Stream& stream, const Stre
 }  // namespace
 
 void FilterManager::capture_endpoint(const Endpoint& endpoint, const LegId& leg, Timestamp start) {
-  const auto [entry, is_new] = installation_times_.try_emplace(endpoint, get_update_time());
-  if (is_new) emit_capture_filter(endpoint);
+  if (!is_captured(endpoint)) {
+    installation_times_.emplace(endpoint, get_update_time());
+    emit_capture_filter(endpoint, get_update_time());
+  }
   has_had_filter_ = true;
-  const TimeRange range = {start, entry->second + kFilterLatency};
+  const TimeRange range = {start, captured_endpoints_.at(endpoint) + kFilterLatency};
   if (range.is_empty()) return;
   if (!exposures_.empty() && exposures_.back().leg == leg) {
     exposures_.back().range = enclose_ranges(exposures_.back().range, range);
@@ -144,26 +148,36 @@ bool FilterManager::is_endpoint_in_use(const Endpoint& endpoint) const {
 }
 
 void FilterManager::remove_unused_filters() {
+  const size_t count = installation_times_.size() / kTicksPerSlice + 1;
+  std::vector<Endpoint> endpoints;
+  endpoints.reserve(count);
   auto entry = installation_times_.lower_bound(next_checked_endpoint_);
-  for (size_t count = installation_times_.size() / kTicksPerSlice + 1;
-       count > 0 && entry != installation_times_.end(); --count) {
-    if (is_endpoint_in_use(entry->first)) {
-      ++entry;
-      continue;
-    }
-    state_.output.filter_updates.push_back({FilterUpdate::Action::kRemoveCapture, entry->first});
-    captured_endpoints_.erase(entry->first);
-    entry = installation_times_.erase(entry);
-  }
+  for (; endpoints.size() < count && entry != installation_times_.end(); ++entry)
+    endpoints.push_back(entry->first);
   next_checked_endpoint_ = entry == installation_times_.end() ? Endpoint{} : entry->first;
+  const BindingTable& bindings = state_.bindings;
+  run_prefetch_stages(
+      endpoints.size(), [&](size_t index) { bindings.prefetch_index(endpoints[index], endpoints[index]); },
+      [&](size_t index) {
+        auto users = bindings.find_bindings(endpoints[index]);
+        if (users.empty()) users = bindings.find_peer_bindings(endpoints[index]);
+        if (!users.empty()) __builtin_prefetch(&users.front()->is_shed);
+      },
+      [&](size_t index) {
+        const Endpoint& endpoint = endpoints[index];
+        if (is_endpoint_in_use(endpoint)) return;
+        state_.output.filter_updates.push_back({FilterUpdate::Action::kRemoveCapture, endpoint});
+        captured_endpoints_.erase(endpoint);
+        installation_times_.erase(endpoint);
+      });
 }
 
 void FilterManager::emit_all_filters() {
-  for (const auto& [endpoint, time] : installation_times_) emit_capture_filter(endpoint);
+  for (const auto& [endpoint, time] : installation_times_) emit_capture_filter(endpoint, time);
 }
 
-void FilterManager::emit_capture_filter(const Endpoint& endpoint) {
-  captured_endpoints_.insert(endpoint);
+void FilterManager::emit_capture_filter(const Endpoint& endpoint, Timestamp installation_time) {
+  captured_endpoints_.emplace(endpoint, installation_time);
   state_.output.filter_updates.push_back({FilterUpdate::Action::kCapture, endpoint});
 }
 

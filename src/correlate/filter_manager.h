@@ -1,7 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "correlate/engine_state.h"
 
@@ -21,6 +21,7 @@ class FilterManager {
   // Does so for `slice` and each open offer, whose end the node may miss.
   void add_open_offers(const TimeRange& slice);
   bool is_captured(const Endpoint& endpoint) const { return captured_endpoints_.contains(endpoint); }
+  void prefetch_filter(const Endpoint& endpoint) const { captured_endpoints_.prefetch(endpoint); }
   bool is_matched(const StreamKey& key) const {
     return is_captured(key.source) || is_captured(key.destination);
   }
@@ -75,13 +76,13 @@ class FilterManager {
   bool can_have_hidden_packets(const ShedOverlap& overlap) const;
   bool would_hide_other_call(const Stream& stream) const;
   bool is_endpoint_in_use(const Endpoint& endpoint) const;
-  void emit_capture_filter(const Endpoint& endpoint);
+  void emit_capture_filter(const Endpoint& endpoint, Timestamp installation_time);
   void emit_shed_filter(Stream& stream, bool is_installed);
 
   EngineState& state_;
   absl::btree_map<Endpoint, Timestamp> installation_times_;
-  // Its keys, because every stream is looked up once per slice.
-  absl::flat_hash_set<Endpoint> captured_endpoints_;
+  // A copy for lookups, which would take several cache misses in the tree.
+  absl::flat_hash_map<Endpoint, Timestamp> captured_endpoints_;
   bool has_had_filter_ = false;  // False on a node that only forwards offers.
   Endpoint next_checked_endpoint_;
   std::vector<Exposure> exposures_;

@@ -1,5 +1,7 @@
 #include "correlate/matched_byte_counter.h"
 
+#include "base/prefetch_stages.h"
+
 namespace callcap {
 
 void MatchedByteCounter::count_tracks(std::span<const LogTrack> tracks) {
@@ -9,10 +11,22 @@ void MatchedByteCounter::count_tracks(std::span<const LogTrack> tracks) {
     classified_track_count_ = 0;
     previous_peak_byte_count_ = std::exchange(peak_byte_count_, 0);
   }
-  for (; classified_track_count_ < tracks.size(); ++classified_track_count_) {
-    const Stream* stream = state_.streams.find_stream(tracks[classified_track_count_].stream);
-    if (!stream || filters_.is_matched(stream->key)) matched_tracks_.push_back(classified_track_count_);
-  }
+  const uint32_t first_index = std::exchange(classified_track_count_, tracks.size());
+  const auto find_stream = [&](size_t index) {
+    return state_.streams.find_stream(tracks[first_index + index].stream);
+  };
+  run_prefetch_stages(
+      tracks.size() - first_index,
+      [&](size_t index) { state_.streams.prefetch_history(tracks[first_index + index].stream); },
+      [&](size_t index) {
+        if (const Stream* stream = find_stream(index)) filters_.prefetch_filter(stream->get_local_endpoint());
+      },
+      [&](size_t index) {
+        const Stream* stream = find_stream(index);
+        if (!stream || filters_.is_captured(stream->get_local_endpoint()) ||
+            filters_.is_captured(stream->get_remote_endpoint()))
+          matched_tracks_.push_back(first_index + index);
+      });
   for (const uint32_t index : matched_tracks_)
     entry->second += tracks[index].payload_size + tracks[index].packet_count * log_format::kMaxRtpEntrySize;
   peak_byte_count_ = std::max(peak_byte_count_, get_byte_count());

@@ -98,6 +98,7 @@ bool may_have_changed_call(const EngineState& state, const Stream& stream) {
     return binding->range.end + kTimeTolerance > state.now;
   };
   if (!verdict.is_attributed()) return stream.key.kind == StreamKind::kRtcp || !verdict.candidates.empty();
+  state.bindings.prefetch_bindings(stream.get_local_endpoint(), offsetof(MediaBinding, call_start));
   return std::ranges::none_of(
       state.bindings.list_call_bindings(verdict.get_call(), stream.get_local_endpoint()), is_open);
 }
@@ -243,8 +244,7 @@ Stream& MediaRecorder::find_or_add_stream(const StreamKey& key) {
     clear_old_tracks(*stream);
     return *stream;
   }
-  Stream& stream = state_.streams.add_stream(key);
-  stream.first_time = stream.last_time = state_.now;
+  Stream& stream = state_.streams.add_stream(key, state_.now);
   Direction direction = key.direction;
   if (direction == Direction::kUnknown && is_own_endpoint(key.source) != is_own_endpoint(key.destination)) {
     direction = is_own_endpoint(key.source) ? Direction::kEgress : Direction::kIngress;

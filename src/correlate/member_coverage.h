@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/dense_map.h"
 #include "correlate/engine_state.h"
 #include "signaling/node_coverage.h"
 
@@ -28,7 +29,7 @@ class MemberCoverage {
 
  private:
   EngineState& state_;
-  std::map<std::string, ReportedCoverage> nodes_;
+  DenseMap<std::string, ReportedCoverage> nodes_;
   std::map<std::string, Timestamp> expected_nodes_;  // With the time of the latest expect_node.
 };
 

@@ -164,6 +164,7 @@ void SharedAddressMonitor::add_losses(const IpAddress& address, std::vector<pb::
 void SharedAddressMonitor::report_unattributed_media(TimeRange range) {
   std::map<IpAddress, std::vector<pb::Loss>> losses;
   for (uint32_t index = 0; index < state_.streams.get_slot_count(); ++index) {
+    if (!state_.streams.is_undecided(index)) continue;
     const Stream& stream = state_.streams.get_slot(index);
     if (stream.last_time < range.start || stream.key.kind == StreamKind::kIcmp) continue;
     const TimeRange unattributed = find_unattributed_range(stream, range);

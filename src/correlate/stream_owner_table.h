@@ -13,6 +13,7 @@ class StreamOwnerTable final : public StreamOwners {
   explicit StreamOwnerTable(EngineState& state) : state_(state) {}
 
   const StreamHistory* find_stream(StreamId id) const override { return state_.streams.find_stream(id); }
+  void prefetch_stream(StreamId id) const override { state_.streams.prefetch_history(id); }
   void set_pinned(StreamId id, bool is_pinned) override {
     state_.streams.find_stream(id)->is_pinned = is_pinned;
   }

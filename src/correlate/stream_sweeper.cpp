@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/partition_limit.h"
-#include "slicing/prefetch.h"
+#include "base/prefetch_stages.h"
 
 namespace callcap {
 namespace {
@@ -25,6 +25,13 @@ bool awaits_retransmission(const Stream& stream, Timestamp now) {
          stream.last_time + kMaxRetransmissionInterval > now;
 }
 
+// Returns a lower bound on the time at which a sweep next changes `stream`, unless it gets another range.
+Timestamp find_sweep_time(const Stream& stream) {
+  if (stream.ranges.empty()) return kMaxTimestamp;
+  if (stream.needs_shed_filter || stream.ranges.back().is_reported) return 0;
+  return (stream.ranges.size() > 1 ? stream.ranges[1].start : stream.last_time) + kStreamIdleTimeout;
+}
+
 }  // namespace
 
 void StreamSweeper::sweep_streams() {
@@ -37,15 +44,27 @@ void StreamSweeper::sweep_streams() {
     reporter_.report_events(false);
     discards_.expire_streams(state_.now - kDiscardRetention);
   }
-  for (uint32_t index = phase; index < state_.streams.get_slot_count(); index += kTicksPerSweep) {
-    Stream& stream = state_.streams.get_slot(index);
-    constexpr size_t kPrefetchDistance = 6 * kTicksPerSweep * sizeof(Stream);
-    prefetch_line(&stream.ranges, kPrefetchDistance);
-    prefetch_line(&stream.last_time, kPrefetchDistance);
-    if (stream.needs_shed_filter) filters_.update_shed_filter(stream);
-    size_t ended_count = report_ended_ranges(stream, last_observed_time - kStreamIdleTimeout);
-    for (; ended_count > 0 && !is_first_range_needed(stream); --ended_count) remove_first_range(stream);
+  StreamTable& streams = state_.streams;
+  std::vector<uint32_t> slots;
+  for (uint32_t index = phase; index < streams.get_slot_count(); index += kTicksPerSweep) {
+    if (streams.get_sweep_time(index) <= state_.now) slots.push_back(index);
   }
+  const Timestamp horizon = last_observed_time - kStreamIdleTimeout;
+  run_prefetch_stages(
+      slots.size(), [&](size_t index) { prefetch_memory(&streams.get_slot(slots[index]), sizeof(Stream)); },
+      [&](size_t index) {
+        const Stream& stream = streams.get_slot(slots[index]);
+        prefetch_first_range(stream);
+        if (stream.last_time < horizon)
+          state_.bindings.prefetch_index(stream.get_local_endpoint(), stream.get_remote_endpoint());
+      },
+      [&](size_t index) {
+        Stream& stream = streams.get_slot(slots[index]);
+        if (stream.needs_shed_filter) filters_.update_shed_filter(stream);
+        size_t ended_count = report_ended_ranges(stream, horizon);
+        for (; ended_count > 0 && !is_first_range_needed(stream); --ended_count) remove_first_range(stream);
+        streams.set_sweep_time(slots[index], find_sweep_time(stream));
+      });
 }
 
 void StreamSweeper::remove_all_streams() {

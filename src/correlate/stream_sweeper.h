@@ -9,7 +9,7 @@ namespace callcap {
 // A stream is reported and removed after this time without a packet. Its slices have all been cut by then.
 inline constexpr Duration kStreamIdleTimeout = 15 * kSecond;
 
-// Visits every stream once per second, to report and remove the ranges that have ended.
+// Reports and removes the ranges that have ended, within a second.
 class StreamSweeper {
  public:
   // The arguments must outlive the sweeper.

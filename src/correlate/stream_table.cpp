@@ -12,26 +12,37 @@ uint16_t hash_hosts(const IpAddress& left, const IpAddress& right) {
 
 }  // namespace
 
-Stream& StreamTable::add_stream(const StreamKey& key) {
+Stream& StreamTable::add_stream(const StreamKey& key, Timestamp time) {
   if (free_slots_.empty()) {
     free_slots_.push_back(streams_.size());
     streams_.emplace_back();
+    resize_slot_arrays();
   }
   if (++last_generation_ == 0) ++last_generation_;
   Stream& stream = streams_[free_slots_.back()];
   stream.id = {free_slots_.back(), last_generation_};
   stream.key = key;
+  stream.first_time = stream.last_time = time;
   free_slots_.pop_back();
   add_to_indexes(stream);
   return stream;
 }
 
-void StreamTable::add_to_indexes(const Stream& stream) {
+void StreamTable::resize_slot_arrays() {
   summaries_.resize(streams_.size());
+  first_times_.resize(streams_.size());
+  sweep_times_.resize(streams_.size());
+}
+
+void StreamTable::add_to_indexes(const Stream& stream) {
+  indexes_by_endpoint_.prefetch(stream.key.source);
+  indexes_by_endpoint_.prefetch(stream.key.destination);
   const auto is_attributed = [](const StreamRange& range) { return range.verdict.is_attributed(); };
   summaries_[stream.id.index] = {stream.key.ssrc,
                                  hash_hosts(stream.key.source.address, stream.key.destination.address),
                                  !std::ranges::all_of(stream.ranges, is_attributed)};
+  first_times_[stream.id.index] = stream.first_time;
+  sweep_times_[stream.id.index] = 0;
   indexes_by_key_[stream.key] = stream.id.index;
   if (stream.due_time != kMaxTimestamp) schedule_.insert(make_schedule_entry(stream));
   if (stream.is_in_hash_index) indexes_by_hash_[stream.header_hash] = stream.id.index;
@@ -40,6 +51,9 @@ void StreamTable::add_to_indexes(const Stream& stream) {
 }
 
 void StreamTable::remove_stream(Stream& stream) {
+  indexes_by_endpoint_.prefetch(stream.key.source);
+  indexes_by_endpoint_.prefetch(stream.key.destination);
+  indexes_by_hash_.prefetch(stream.header_hash);
   indexes_by_key_.erase(stream.key);
   set_due_time(stream, kMaxTimestamp);
   remove_from_hash_index(stream);
@@ -60,6 +74,7 @@ bool StreamTable::has_capacity(const StreamKey& key, size_t percent, const Bindi
 bool StreamTable::has_endpoint_capacity(const StreamKey& key, size_t percent,
                                         const BindingTable& bindings) const {
   return std::ranges::all_of(std::array{key.source, key.destination}, [&](const Endpoint& endpoint) {
+    if (find_slots(endpoint).size() * 100 < kMaxStreamsPerEndpoint * percent) return true;
     const size_t binding_count =
         bindings.find_bindings(endpoint).size() + bindings.find_peer_bindings(endpoint).size();
     return find_slots(endpoint).size() * 100 <
@@ -126,10 +141,16 @@ void StreamTable::remove_from_hash_index(Stream& stream) {
 
 void StreamTable::queue_stream(Stream& stream) {
   summaries_[stream.id.index].is_undecided = true;
+  sweep_times_[stream.id.index] = 0;
   if (!std::exchange(stream.is_queued, true)) queued_streams_.push_back(stream.id);
 }
 
 std::vector<StreamId> StreamTable::take_queued_streams() {
+  for (const StreamId id : queued_streams_) {
+    const Stream& stream = streams_[id.index];
+    prefetch_memory(&stream, sizeof(StreamHistory));
+    __builtin_prefetch(&stream.is_queued);
+  }
   std::erase_if(queued_streams_, [this](StreamId id) { return !is_valid(id); });
   for (const StreamId id : queued_streams_) streams_[id.index].is_queued = false;
   return std::exchange(queued_streams_, {});
@@ -158,6 +179,7 @@ std::vector<StreamId> StreamTable::list_scheduled_streams() const {
 }
 
 void StreamTable::rebuild_indexes() {
+  resize_slot_arrays();
   std::vector<StreamId> ids;
   for (const Stream& stream : streams_) {
     if (stream.id.generation != 0) ids.push_back(stream.id);

@@ -21,9 +21,9 @@ class StreamTable final : public StreamIndex {
   // Raises that limit: RTP and RTCP in both directions, twice for the streams that have just ended.
   static constexpr size_t kStreamsPerEndpointBinding = 8;
 
-  Stream& add_stream(const StreamKey& key);
+  Stream& add_stream(const StreamKey& key, Timestamp time);
   void remove_stream(Stream& stream);
-  // False if add_stream(key) would exceed `percent` percent of a limit.
+  // False if add_stream would exceed `percent` percent of a limit.
   bool has_capacity(const StreamKey& key, size_t percent, const BindingTable& bindings) const;
   // Like has_capacity, for kMaxStreamsPerEndpoint only.
   bool has_endpoint_capacity(const StreamKey& key, size_t percent, const BindingTable& bindings) const;
@@ -31,11 +31,30 @@ class StreamTable final : public StreamIndex {
   Stream* find_stream(const StreamKey& key);
   Stream* find_stream(StreamId id) { return is_valid(id) ? &streams_[id.index] : nullptr; }
   const Stream* find_stream(StreamId id) const { return is_valid(id) ? &streams_[id.index] : nullptr; }
+  void prefetch_history(StreamId id) const {
+    if (id.generation != 0) prefetch_memory(&streams_[id.index], sizeof(StreamHistory));
+  }
   // The slot of a removed stream holds a default Stream.
   Stream& get_slot(uint32_t index) { return streams_[index]; }
   const Stream& get_slot(uint32_t index) const { return streams_[index]; }
   uint32_t get_slot_count() const { return streams_.size(); }
   size_t get_stream_count() const { return indexes_by_key_.size(); }
+
+  // These read a dense array, so that a scan of the slots loads only the streams that it needs. Their results
+  // for the slot of a removed stream are arbitrary.
+  Timestamp get_first_time(uint32_t index) const { return first_times_[index]; }
+  // False if all ranges of the stream are attributed.
+  bool is_undecided(uint32_t index) const { return summaries_[index].is_undecided; }
+  // The StreamSweeper has no work for the stream before this time. It is not saved, and queue_stream resets
+  // it.
+  Timestamp get_sweep_time(uint32_t index) const { return sweep_times_[index]; }
+  void set_sweep_time(uint32_t index, Timestamp time) { sweep_times_[index] = time; }
+  void request_shed_filter(Stream& stream) {
+    stream.needs_shed_filter = true;
+    set_sweep_time(stream.id.index, 0);
+  }
+
+  void prefetch_slots(const Endpoint& endpoint) const { indexes_by_endpoint_.prefetch(endpoint); }
   // Returns the slots of the streams from or to `endpoint`, the oldest first.
   std::span<const uint32_t> find_slots(const Endpoint& endpoint) const;
 
@@ -106,11 +125,15 @@ class StreamTable final : public StreamIndex {
   }
   StreamList make_list(std::span<const uint32_t> slots) const;
   bool is_valid(StreamId id) const { return id.generation != 0 && streams_[id.index].id == id; }
+  void resize_slot_arrays();
   void add_to_indexes(const Stream& stream);
   void remove_from_hash_index(Stream& stream);
 
   std::vector<Stream> streams_;
-  std::vector<Summary> summaries_;  // By slot.
+  // These are by slot.
+  std::vector<Summary> summaries_;
+  std::vector<Timestamp> first_times_;
+  std::vector<Timestamp> sweep_times_;
   std::vector<uint32_t> free_slots_;
   uint32_t last_generation_ = 0;
   std::vector<StreamId> queued_streams_;

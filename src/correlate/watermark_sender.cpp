@@ -39,7 +39,8 @@ bool WatermarkSender::is_site_peer(const std::string& node) const {
 
 void WatermarkSender::announce_role() {
   const bool is_new_role = std::exchange(announced_role_, role_) != role_;
-  if (!state_.options.expects_site_peers) return;
+  if (!state_.options.expects_site_peers || (!is_new_role && announced_topology_ == state_.topology)) return;
+  announced_topology_ = state_.topology;
   for (const auto& [node, site] : state_.topology->get_sites()) {
     if (node == state_.options.node) continue;
     if (!is_site_peer(node)) {
@@ -47,7 +48,9 @@ void WatermarkSender::announce_role() {
       continue;
     }
     state_.coverage.expect_source(node, state_.now);
-    if (is_new_role || !last_watermarks_.contains(node)) state_.peer_updates.try_emplace(node);
+    if (!is_new_role && last_watermarks_.contains(node)) continue;
+    state_.peer_updates.try_emplace(node);
+    announced_topology_ = nullptr;
   }
 }
 

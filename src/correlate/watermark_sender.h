@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/dense_map.h"
 #include "correlate/engine_state.h"
 
 namespace callcap {
@@ -35,7 +36,9 @@ class WatermarkSender {
   pb::PeerUpdate::Role role_ = pb::PeerUpdate::UNDETERMINED;
   pb::PeerUpdate::Role announced_role_ = pb::PeerUpdate::UNDETERMINED;
   std::map<std::string, Timestamp> binding_times_;
-  std::map<std::string, Timestamp> last_watermarks_;
+  DenseMap<std::string, Timestamp> last_watermarks_;
+  // Every node of this topology is expected, and every site peer has had an update.
+  std::shared_ptr<const Topology> announced_topology_;
 };
 
 }  // namespace callcap

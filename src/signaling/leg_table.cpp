@@ -14,6 +14,8 @@ constexpr Duration kSetupActivityTimeout = 10 * kSecond;
 
 constexpr size_t kLegsPerTask = 2048;  // Of a snapshot.
 constexpr size_t kPrefetchDistance = 4;
+// In timers, for the table's entry, the leg, and its containers.
+constexpr std::array<size_t, 3> kTimerPrefetchDistances = {6, 4, 2};
 // Of the table, its timer queue and its alias index.
 constexpr size_t kIndexSizePerLeg = 256;
 
@@ -84,6 +86,17 @@ std::optional<LegOutline> LegTable::find_outline(const LegId& id) const {
   if (entry == legs_.end()) return std::nullopt;
   const auto& [leg, packed] = entry->second;
   return leg ? LegOutline(*leg) : packed->get_outline();
+}
+
+bool LegTable::has_selectors(const LegId& id) const {
+  const auto entry = legs_.find(id);
+  if (entry == legs_.end()) return false;
+  const auto& [leg, packed] = entry->second;
+  return leg ? !leg->selection.selectors.empty() : packed->get_outline().has_selectors;
+}
+
+void LegTable::prefetch_object(const LegId& id) const {
+  if (const auto entry = legs_.find(id); entry != legs_.end()) prefetch_entry(entry->second, 0);
 }
 
 MediaNodeIds LegTable::list_media_nodes(const LegId& id) const {
@@ -258,34 +271,45 @@ void LegTable::schedule_timer(Leg& leg, Timestamp time) {
 }
 
 void LegTable::add_timer(Timestamp time, const LegId& id) {
-  auto& [timers, is_sorted] = timers_[time / kTimerInterval];
+  const auto [bucket, is_new] = timers_.try_emplace(time / kTimerInterval);
+  if (is_new) timer_intervals_.push(bucket->first);
+  auto& [timers, is_sorted] = bucket->second;
   const Timer timer(time, id);
   timers.insert(is_sorted ? std::ranges::upper_bound(timers, timer, std::greater()) : timers.end(), timer);
 }
 
-void LegTable::prefetch_timer_legs(const std::vector<Timer>& timers) const {
-  if (timers.size() < 6) return;
-  legs_.prefetch(timers.end()[-6].second);
-  for (const int level : {0, 1}) {
-    if (const auto entry = legs_.find(timers.end()[2 * level - 4].second); entry != legs_.end())
-      prefetch_entry(entry->second, level);
-  }
+void LegTable::prefetch_timer_leg(const std::vector<Timer>& timers, size_t step, size_t distance) const {
+  if (distance > timers.size()) return;
+  const auto& [time, id] = timers[timers.size() - distance];
+  if (step == 0) return prefetch_id(id);
+  const auto entry = legs_.find(id);
+  if (entry != legs_.end() && (step == 1 || entry->second.get_timer() == time))
+    prefetch_entry(entry->second, static_cast<int>(step) - 1);
 }
 
 Leg* LegTable::take_expired_timer(Timestamp now) {
-  while (!timers_.empty() && timers_.begin()->first <= now / kTimerInterval) {
-    auto& [timers, is_sorted] = timers_.begin()->second;
-    if (!std::exchange(is_sorted, true)) std::ranges::sort(timers, std::greater());
+  while (!timers_.empty() && timer_intervals_.top() <= now / kTimerInterval) {
+    const auto bucket = timers_.find(timer_intervals_.top());
+    auto& [timers, is_sorted] = bucket->second;
+    if (!std::exchange(is_sorted, true)) {
+      std::ranges::sort(timers, std::greater());
+      for (size_t step = 0; step < kTimerPrefetchDistances.size(); ++step) {
+        for (size_t distance = 1; distance <= kTimerPrefetchDistances[step]; ++distance)
+          prefetch_timer_leg(timers, step, distance);
+      }
+    }
     const auto [time, id] = timers.back();
     if (time > now) break;
     timers.pop_back();
-    prefetch_timer_legs(timers);
-    if (timers.empty()) timers_.erase(timers_.begin());
+    for (size_t step = 0; step < kTimerPrefetchDistances.size(); ++step)
+      prefetch_timer_leg(timers, step, kTimerPrefetchDistances[step]);
+    if (timers.empty()) {
+      timers_.erase(bucket);
+      timer_intervals_.pop();
+    }
     const auto entry = legs_.find(id);
-    if (entry == legs_.end()) continue;
-    const auto& [leg, packed] = entry->second;
-    if ((leg ? leg->timer : packed->get_outline().timer) == time)
-      return leg ? leg.get() : &unpack_entry(entry->second);
+    if (entry != legs_.end() && entry->second.get_timer() == time)
+      return entry->second.leg ? entry->second.leg.get() : &unpack_entry(entry->second);
   }
   return nullptr;
 }

@@ -4,8 +4,8 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
-#include <map>
 #include <memory>
+#include <queue>
 
 #include "base/table_use.h"
 #include "fragment/archive.h"
@@ -30,7 +30,11 @@ class LegTable {
   // Starts to load the leg with that Call-ID into the CPU cache. Each call also takes the next step for the
   // previous ones, so the leg is there after kPrefetchStepCount calls.
   void prefetch_call(uint64_t call_id_hash);
-  // These two leave a leg packed.
+  // These start to load the table's entry for a leg, and then the leg without its containers.
+  void prefetch_id(const LegId& id) const { legs_.prefetch(id); }
+  void prefetch_object(const LegId& id) const;
+  // These three leave a leg packed.
+  bool has_selectors(const LegId& id) const;
   std::optional<LegOutline> find_outline(const LegId& id) const;
   MediaNodeIds list_media_nodes(const LegId& id) const;
   // Starts the timer of `leg` if it is set.
@@ -87,6 +91,8 @@ class LegTable {
   struct Entry {
     std::unique_ptr<Leg> leg;
     std::shared_ptr<const PackedLeg> packed;
+
+    Timestamp get_timer() const { return leg ? leg->timer : packed->get_outline().timer; }
   };
 
   using Timer = std::pair<Timestamp, LegId>;
@@ -101,8 +107,8 @@ class LegTable {
   static void prefetch_entry(const Entry& entry, int level);
   void set_measured_size(Leg& leg, size_t size);
   void add_timer(Timestamp time, const LegId& id);
-  // `timers` are those that expire next, in descending order.
-  void prefetch_timer_legs(const std::vector<Timer>& timers) const;
+  // Takes one of three steps to load the leg of the timer at `distance` from the end of `timers`.
+  void prefetch_timer_leg(const std::vector<Timer>& timers, size_t step, size_t distance) const;
 
   mutable absl::flat_hash_map<LegId, Entry> legs_;
   // The legs that find_leg has unpacked since `repacking_time_`, and in the interval before it.
@@ -117,7 +123,8 @@ class LegTable {
   LegIndex expired_link_index_{*this, &Leg::expired_link_keys, kMaxLinkKeyCount};
   LegIndex alias_index_{*this, &Leg::aliases, kMaxAliasCount};
   // An entry that differs from its leg's timer is obsolete.
-  std::map<int64_t, TimerBucket> timers_;  // By interval number.
+  absl::flat_hash_map<int64_t, TimerBucket> timers_;                                    // By interval number.
+  std::priority_queue<int64_t, std::vector<int64_t>, std::greater<>> timer_intervals_;  // Its keys.
 };
 
 }  // namespace callcap::signaling

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/directory_name.h"
+#include "base/prefetch_stages.h"
 #include "protocol/channel_message.h"
 #include "records/conversions.h"
 #include "signaling/address_moves.h"
@@ -469,6 +470,14 @@ void Tracker::refresh_leg(const LegId& leg) {
   report_media_state(state, *entry);
 }
 
+void Tracker::refresh_legs(std::span<const LegId> legs) {
+  TrackerState& state = implementation_->get_state();
+  run_prefetch_stages(
+      legs.size(), [&](size_t index) { state.legs.prefetch_id(legs[index]); },
+      [&](size_t index) { state.legs.prefetch_object(legs[index]); },
+      [&](size_t index) { refresh_leg(legs[index]); });
+}
+
 bool Tracker::has_parentless_legs() const {
   return implementation_->get_state().legs.get_link_index().count_legs(kParentlessKey) != 0;
 }
@@ -530,8 +539,7 @@ std::shared_ptr<RecordingEvidence> Tracker::get_recording_evidence(const LegId& 
                                                                    CoverageFinder find_coverage) const {
   const TrackerState& state = implementation_->get_state();
   // Without rules, no leg needs to be unpacked.
-  const std::optional<LegOutline> outline = state.legs.find_outline(leg);
-  if (!state.selector_filter.needs_confirmation() && !(outline && outline->has_selectors)) return nullptr;
+  if (!state.selector_filter.needs_confirmation() && !state.legs.has_selectors(leg)) return nullptr;
   return make_recording_evidence(state, leg, range, find_coverage);
 }
 

@@ -117,6 +117,7 @@ class Tracker {
   TimeRange take_undecrypted_range();
   // Reports that `leg` has media, so that it does not time out. Once per slice is sufficient.
   void refresh_leg(const LegId& leg);
+  void refresh_legs(std::span<const LegId> legs);
   // False if add_media_bridge would have no effect.
   bool has_parentless_legs() const;
   // Links the later leg of `bridge` to the earlier one, or gives both a gap. A repetition has no effect.

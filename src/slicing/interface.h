@@ -28,6 +28,8 @@ class StreamOwners {
  public:
   // Returns null if the stream was removed.
   virtual const StreamHistory* find_stream(StreamId id) const = 0;
+  // Starts to load the result of find_stream into the CPU cache.
+  virtual void prefetch_stream(StreamId /*id*/) const {}
   // No range of a pinned stream is removed.
   virtual void set_pinned(StreamId id, bool is_pinned) = 0;
   // Reports that a later verdict can no longer obtain the stream's packets in `range`.

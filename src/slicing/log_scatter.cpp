@@ -27,7 +27,17 @@ void LogScatter::set_builder(uint32_t track, uint32_t key, FragmentBuilder& buil
 }
 
 void LogScatter::add_tracks() {
+  std::vector<uint32_t> track_counts(builders_.size());
+  for (const Target& target : targets_) ++track_counts[target.builder_index];
+  for (size_t index = 1; index < builders_.size(); ++index) {
+    builders_[index]->tracks.reserve(track_counts[index]);
+    builders_[index]->reserved_counts.reserve(track_counts[index]);
+  }
   for (uint32_t index = 0; index < targets_.size(); ++index) {
+    constexpr size_t kPrefetchDistance = 8;
+    const ByteView upcoming =
+        log_.track_entries[std::min(index + kPrefetchDistance, targets_.size() - 1)].header;
+    prefetch_memory(upcoming.data(), upcoming.size());
     Target& target = targets_[index];
     if (target.builder_index == 0) continue;
     FragmentBuilder& builder = *builders_[target.builder_index];

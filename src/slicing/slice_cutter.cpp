@@ -5,6 +5,7 @@
 #include <numeric>
 #include <set>
 
+#include "base/prefetch_stages.h"
 #include "fragment/archive.h"
 #include "slicing/log_scatter.h"
 #include "slicing/track_keys.h"
@@ -35,14 +36,26 @@ size_t count_cut_ticks(const LogSlice& log) {
   return tick_count;
 }
 
-// Returns the key of each track of `log_tracks` that has a stream.
-std::vector<uint32_t> list_track_keys(const StreamOwners& owners, std::span<const LogTrack> log_tracks) {
-  TrackKeyAllocator allocator;
-  std::vector<uint32_t> keys;
-  for (const LogTrack& track : log_tracks) {
-    const StreamHistory* stream = owners.find_stream(track.stream);
-    keys.push_back(stream ? allocator.allocate_key(stream->key) : 0);
-  }
+// Calls `visit(index, stream)` for each of `tracks` that has a stream.
+void visit_tracks(const StreamOwners& owners, std::span<const LogTrack> tracks, const auto& visit) {
+  run_prefetch_stages(
+      tracks.size(), [&](size_t index) { owners.prefetch_stream(tracks[index].stream); },
+      [&](size_t index) {
+        if (const StreamHistory* stream = owners.find_stream(tracks[index].stream))
+          prefetch_first_range(*stream);
+      },
+      [&](size_t index) {
+        if (const StreamHistory* stream = owners.find_stream(tracks[index].stream)) visit(index, *stream);
+      });
+}
+
+// Returns the key of each of `tracks` that has a stream.
+std::vector<uint32_t> list_track_keys(const StreamOwners& owners, std::span<const LogTrack> tracks) {
+  TrackKeyAllocator allocator(tracks.size());
+  std::vector<uint32_t> keys(tracks.size());
+  visit_tracks(owners, tracks, [&](uint32_t index, const StreamHistory& stream) {
+    keys[index] = allocator.allocate_key(stream.key);
+  });
   return keys;
 }
 
@@ -94,8 +107,10 @@ class SliceCutter::Cut {
         remaining_tick_count_(count_cut_ticks(input.log)),
         scatter_(std::move(input.log), options_.interfaces),
         signaling_(std::exchange(input.signaling, {})) {
-    const std::vector<uint32_t> keys = list_track_keys(cutter.owners_, scatter_.get_tracks());
-    for (uint32_t track = 0; track < keys.size(); ++track) plan_track(track, keys[track]);
+    TrackKeyAllocator log_allocator(scatter_.get_tracks().size());
+    visit_tracks(cutter.owners_, scatter_.get_tracks(), [&](uint32_t index, const StreamHistory& stream) {
+      plan_track(index, stream, log_allocator.allocate_key(stream.key));
+    });
     TrackKeyAllocator allocator;
     for (auto& [key, builder] : input.ip_fragments) {
       builder.tracks.front().key += allocator.allocate_key(cutter.owners_.find_stream(key.first)->key);
@@ -138,11 +153,9 @@ class SliceCutter::Cut {
     return deferred_builders_.emplace_back(stream, FragmentBuilder{}).second;
   }
 
-  void plan_track(uint32_t index, uint32_t key) {
+  void plan_track(uint32_t index, const StreamHistory& stream, uint32_t key) {
     const LogTrack& track = scatter_.get_tracks()[index];
-    const StreamHistory* stream = cutter_.owners_.find_stream(track.stream);
-    if (!stream) return;
-    const OwnershipSummary summary = summarize_ownership(*stream, range_);
+    const OwnershipSummary summary = summarize_ownership(stream, range_);
     // An engine that resumed at the end of the slice reports a gap for a late verdict. Only the fragment of a
     // deferred track voids it.
     const bool is_deferred = summary.sole_owner ? summary.has_late_verdict
@@ -162,7 +175,7 @@ class SliceCutter::Cut {
     // A copy of the log that ends before the verdict gives a gap.
     if (summary.has_later_verdict)
       builder.resolved_gap_keys.push_back(
-          cutter_.deferred_.get_slice_gap_key(*stream, get_slice(range_.start)));
+          cutter_.deferred_.get_slice_gap_key(stream, get_slice(range_.start)));
     scatter_.set_builder(index, key, builder, LogScatter::Role::kFragment);
   }
 
@@ -285,11 +298,12 @@ DeferredBytes SliceCutter::save_packets(Timestamp now, size_t byte_limit) const 
 
   // A stream is saved with all its tracks of the slice, or not at all.
   std::map<StreamId, size_t> sizes;
-  for (const LogTrack& track : input.log.tracks) {
-    const StreamHistory* stream = owners_.find_stream(track.stream);
-    if (stream && awaits_owner(*stream, get_slice_range(slice)))
-      sizes[track.stream] += track.packet_count * stream->counters.byte_count / stream->counters.packet_count;
-  }
+  visit_tracks(owners_, input.log.tracks, [&](uint32_t index, const StreamHistory& stream) {
+    if (awaits_owner(stream, get_slice_range(slice))) {
+      sizes[stream.id] +=
+          input.log.tracks[index].packet_count * stream.counters.byte_count / stream.counters.packet_count;
+    }
+  });
   for (const auto& [key, builder] : input.ip_fragments) sizes.erase(key.first);
   if (sizes.empty()) return result;
 

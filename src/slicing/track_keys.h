@@ -15,6 +15,8 @@ namespace callcap {
 // stream's key, so two engines that disagree about some streams still agree on the keys of the others.
 class TrackKeyAllocator {
  public:
+  explicit TrackKeyAllocator(size_t expected_count = 0) { keys_.reserve(expected_count); }
+
   // Call it in the order of the tracks' first packets.
   uint32_t allocate_key(const StreamKey& stream) {
     const uint64_t hash = hash_bytes(std::bit_cast<std::array<uint8_t, sizeof(StreamKey)>>(stream));

@@ -20,9 +20,9 @@ class EvaluationCostTest : public ::testing::Test {
   // Adds received RTP that starts at present and lasts `duration`.
   StreamId add_stream(const Endpoint& local, const Endpoint& peer, Duration duration = kTickInterval) {
     Stream& stream = state.streams.add_stream(
-        {.source = peer, .destination = local, .ssrc = ++last_number, .direction = Direction::kIngress});
+        {.source = peer, .destination = local, .ssrc = ++last_number, .direction = Direction::kIngress},
+        state.now);
     stream.is_received = true;
-    stream.first_time = state.now;
     stream.last_time = state.now + duration;
     stream.ranges.push_back({.start = state.now});
     state.streams.queue_stream(stream);
