@@ -10,4 +10,4 @@ callcap_add_benchmark(index_benchmark SOURCES index_benchmark.cpp benchmark_clus
 callcap_add_benchmark(call_records_benchmark SOURCES call_records_benchmark.cpp benchmark_cluster.cpp benchmark_node.cpp
   DEPENDS callcap_synthetic_calls callcap_api callcap_client)
 callcap_add_benchmark(index_bytes SOURCES index_bytes.cpp DEPENDS callcap_synthetic_calls)
-callcap_add_benchmark(fit_record_priors SOURCES fit_record_priors.cpp DEPENDS callcap_index)
+callcap_add_benchmark(fit_field_model SOURCES fit_field_model.cpp DEPENDS callcap_index)

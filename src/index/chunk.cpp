@@ -2,21 +2,26 @@
 
 #include "cluster/compression.h"
 #include "fragment/byte_stream.h"
+#include "index/record_codec.h"
 
 namespace callcap {
 namespace {
 
 constexpr uint64_t kMaxChunkSize = uint64_t{1} << 31;
-// The first byte of a chunk that is no zstd frame.
+// The first bytes of the chunks that are no zstd frame.
 constexpr char kRecordCodecMarker = 1;
+constexpr char kFieldCodecMarker = 2;
 
-// Returns the range code of a chunk that is no zstd frame.
-std::optional<std::string_view> find_coded_records(std::string_view chunk) {
-  if (!chunk.starts_with(kRecordCodecMarker)) return std::nullopt;
+bool is_coded_chunk(std::string_view chunk) {
+  return chunk.starts_with(kFieldCodecMarker) || chunk.starts_with(kRecordCodecMarker);
+}
+
+bool decode_chunk(std::string_view chunk, std::string& values) {
+  if (chunk.starts_with(kFieldCodecMarker)) return decode_row_fields(chunk.substr(1), values);
   ByteReader reader(as_bytes(chunk.substr(1)));
   reader.read_varint();  // The last minute.
   reader.read_varint();  // The number of seals.
-  return reader.has_failed() ? std::nullopt : std::optional(as_text(reader.get_remaining()));
+  return !reader.has_failed() && decode_records(as_text(reader.get_remaining()), values);
 }
 
 }  // namespace
@@ -49,33 +54,21 @@ pb::RowDigest get_chunk_digest(std::string_view chunk_key, std::string_view chun
   return digest;
 }
 
-std::string compress_chunk(std::string_view key, std::string_view values, decltype(&encode_records) encode) {
+std::string compress_chunk(std::string_view key, std::string_view values,
+                           decltype(&encode_row_fields) encode) {
   if (get_table(key) != Table::kLegs) return compress_frame(values);
-  Timestamp last_time = 0;
-  uint64_t seal_count = 0;
-  for (const std::string_view value : split_values(values)) {
-    const RecordHeader header = read_record_header(value);
-    last_time = std::max(last_time, header.time);
-    seal_count += header.fact == pb::Record::kSeal;
-  }
-  std::string chunk(1, kRecordCodecMarker);
-  append_varint(chunk, last_time / kMinute);
-  append_varint(chunk, seal_count);
-  const size_t header_size = chunk.size();
+  std::string chunk(1, kFieldCodecMarker);
   std::string decoded;
-  const bool is_exact = encode(values, chunk) &&
-                        decode_records(std::string_view(chunk).substr(header_size), decoded) &&
-                        decoded == values;
+  const bool is_exact = encode(values, chunk) && decode_chunk(chunk, decoded) && decoded == values;
   return is_exact ? chunk : compress_frame(values);
 }
 
 Status decompress_chunk(std::string_view chunk_key, std::string_view chunk, std::string& values) {
   const size_t offset = values.size();
-  const std::optional<std::string_view> coded = find_coded_records(chunk);
   const bool is_valid =
-      coded && get_table(chunk_key) == Table::kLegs
-          ? decode_records(*coded, values) && hash_text(std::string_view(values).substr(offset)) ==
-                                                  decode_key_integer(chunk_key, kLegKeySize)
+      is_coded_chunk(chunk) && get_table(chunk_key) == Table::kLegs
+          ? decode_chunk(chunk, values) && hash_text(std::string_view(values).substr(offset)) ==
+                                               decode_key_integer(chunk_key, kLegKeySize)
           : decompress_frame(chunk, kMaxChunkSize, values);
   return is_valid ? absl::OkStatus() : absl::DataLossError("an index chunk is malformed");
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "index/record_codec.h"
+#include "index/field_codec.h"
 #include "index/row.h"
 
 // A chunk is the stored form of a canonical set of values. A leg row has any number of chunks, and any other
@@ -16,7 +16,7 @@ pb::RowDigest get_chunk_digest(std::string_view chunk_key, std::string_view chun
 // Uses the result of `encode` only if it decodes to `values`, and otherwise zstd. Every replica computes the
 // same chunk, so a fault of the coder would destroy all copies.
 std::string compress_chunk(std::string_view key, std::string_view values,
-                           decltype(&encode_records) encode = encode_records);
+                           decltype(&encode_row_fields) encode = encode_row_fields);
 // Appends the values of `chunk` to `values`.
 Status decompress_chunk(std::string_view chunk_key, std::string_view chunk, std::string& values);
 

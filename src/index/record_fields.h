@@ -19,20 +19,19 @@ enum class FieldKind : uint8_t {
 
 inline constexpr uint32_t kFieldKindCount = 6;
 inline constexpr int kMaxFieldDepth = 8;
+// Of the values of one chunk. It bounds the work for a malformed one.
+inline constexpr size_t kMaxCodedSize = size_t{1} << 20;
 
 struct RecordField {
   uint32_t number = 0;
   FieldKind kind = FieldKind::kVarint;
-  uint32_t end = 0;    // The index after this field and the fields that it contains.
-  uint64_t value = 0;  // Of kBytes: their hash, which is set only by parse_record_fields.
+  uint32_t end = 0;  // The index after this field and the fields that it contains.
+  uint64_t value = 0;
   std::string_view bytes;
 
   bool is_container() const { return kind >= FieldKind::kMessage; }
 };
 
-// Appends a kMessage with the number 1, and its fields. Returns false unless append_record_value would
-// restore `record` exactly.
-bool parse_record_fields(std::string_view record, std::vector<RecordField>& fields);
 // Appends the content of the container at `index`, preceded by its size.
 void append_record_value(const std::vector<RecordField>& fields, size_t index, std::string& output);
 

@@ -11,9 +11,9 @@
 namespace callcap {
 namespace {
 
-constexpr std::string_view kFormatVersion = "2";
-// Its keys and values are valid in the present version.
-constexpr std::string_view kPreviousFormatVersion = "1";
+constexpr std::string_view kFormatVersion = "3";
+// Their keys and values are valid in the present version.
+constexpr std::array<std::string_view, 2> kPreviousFormatVersions = {"1", "2"};
 // Lets a call that is being read or kept at the end of its retention stay whole.
 constexpr Duration kExpiryDelay = kMinute;
 // A manifest depends on no coverage that is further from its records.
@@ -84,7 +84,7 @@ struct RowTable::Update {
 StatusOr<std::vector<std::string>> RowTable::open_table(Timestamp now) {
   const std::string version_key = make_table_prefix(Table::kMetadata) + "format_version";
   ASSIGN_OR_RETURN(const std::optional<std::string> version, store_.get_value(version_key));
-  if (!version || *version == kPreviousFormatVersion) {
+  if (!version || std::ranges::count(kPreviousFormatVersions, *version) != 0) {
     RETURN_IF_ERROR(store_.write_batch({{Mutation::Kind::kPut, version_key, std::string(kFormatVersion)}}));
     RETURN_IF_ERROR(store_.sync_data());
   } else if (*version != kFormatVersion) {

@@ -46,7 +46,7 @@ TEXT_PROGRAMS = {
     "recording_sizes": ([RECORDING], [r"(\d+) bytes"]),
     "hook_benchmark": ([], [r"(\d+) frames per method"]),
 }
-TABLE_PROGRAMS = ("index_bytes", "fit_record_priors")
+TABLE_PROGRAMS = ("index_bytes", "fit_field_model")
 PROGRAM_OF_BENCH_SCALE = "scale_node"
 
 
@@ -64,9 +64,9 @@ def test_every_program_is_listed():
 def test_programs_read_the_tables_of_an_index(tmp_path):
     tables = shutil.copytree(REPOSITORY_ROOT / "tests/data/index-v1/tables", tmp_path / "tables")
     assert re.search(r"^1 calls, [1-9]\d* bytes per call", run_benchmark("index_bytes", tables))
-    priors = subprocess.check_output([BUILD_DIRECTORY / "fit_record_priors", tables])
-    assert len(priors) == (REPOSITORY_ROOT / "src/index/record_priors.bin").stat().st_size
-    assert len(set(priors)) > 1
+    empty_model = subprocess.check_output([BUILD_DIRECTORY / "fit_field_model"])
+    model = subprocess.check_output([BUILD_DIRECTORY / "fit_field_model", tables])
+    assert len(model) > len(empty_model) > 0
 
 
 @pytest.mark.parametrize("name", LIBRARY_PROGRAMS)

@@ -8,7 +8,6 @@
 #include "cluster/compression.h"
 #include "index/chunk_cache.h"
 #include "index/copied_rows.h"
-#include "index/record_codec.h"
 
 namespace callcap {
 namespace {
@@ -20,8 +19,9 @@ struct SampleChunk {
 };
 
 // The file is a value list in which each chunk follows its key. The key has the digest of the chunk's values.
-std::vector<SampleChunk> read_sample_chunks() {
-  const std::string content = read_text_file("tests/data/index_chunks_v2.bin").value();
+std::vector<SampleChunk> read_sample_chunks(int version = 3) {
+  const std::string content =
+      read_text_file("tests/data/index_chunks_v" + std::to_string(version) + ".bin").value();
   const std::vector<std::string_view> parts = split_values(content);
   std::vector<SampleChunk> samples;
   for (size_t index = 0; index < parts.size(); index += 2) {
@@ -42,15 +42,19 @@ size_t check_round_trip(const std::string& values) {
   return chunk.size();
 }
 
-TEST(ChunkTest, ReadsTheSampleOfFormatVersion2) {
-  const std::vector<SampleChunk> samples = read_sample_chunks();
+class ChunkFormatTest : public testing::TestWithParam<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Versions, ChunkFormatTest, testing::Values(2, 3));
+
+TEST_P(ChunkFormatTest, ReadsTheSample) {
+  const std::vector<SampleChunk> samples = read_sample_chunks(GetParam());
   EXPECT_EQ(samples.size(), 60u);
   for (const SampleChunk& sample : samples)
     EXPECT_EQ(make_chunk_key(make_row_digest(get_chunk_row_key(sample.key), sample.values)), sample.key);
 }
 
-TEST(ChunkTest, CopyHasTheLastTimeAndIsRefusedUnlessItMatchesItsDigestInBothFormats) {
-  const std::vector<SampleChunk> samples = read_sample_chunks();
+TEST_P(ChunkFormatTest, CopyHasTheLastTimeAndIsRefusedUnlessItMatchesItsDigest) {
+  const std::vector<SampleChunk> samples = read_sample_chunks(GetParam());
   for (const SampleChunk& sample : samples) {
     const auto prepare_rows = [&](const std::string& content) {
       pb::RowDigest chunk = make_row_digest(get_chunk_row_key(sample.key), sample.values);
@@ -71,7 +75,7 @@ TEST(ChunkTest, FaultOfTheCoderGivesAChunkThatStillDecodes) {
   const auto omit_last_record = [](std::string_view values, std::string& output) {
     std::vector<std::string_view> records = split_values(values);
     records.pop_back();
-    return encode_records(join_values(records), output);
+    return encode_row_fields(join_values(records), output);
   };
   for (const SampleChunk& sample : read_sample_chunks()) {
     std::string values;
@@ -140,17 +144,50 @@ TEST(ChunkTest, RestoresExtremeValues) {
   }
   append_value(values, "");
   values = merge_values(make_leg_key({}), values);
-  EXPECT_TRUE(list_coded_fields(values));
+  std::string coded;
+  std::string decoded;
+  EXPECT_TRUE(encode_row_fields(values, coded) && decode_row_fields(coded, decoded) && decoded == values);
   check_round_trip(values);
   check_round_trip("");
   check_round_trip(values + "\x05trun");
   check_round_trip(join_values({std::string(size_t{2} << 20, 'x')}));
 }
 
-TEST(ChunkTest, DamagedChunkGivesDataLossAndNeverOtherValues) {
+TEST(ChunkTest, CodesUnknownFieldsOfEachWireTypeAndLongText) {
+  for (const SampleChunk& sample : read_sample_chunks()) {
+    std::string values;
+    for (const std::string_view value : split_values(sample.values)) {
+      auto record = parse_message<pb::Record>(value);
+      google::protobuf::UnknownFieldSet& fields = *record.GetReflection()->MutableUnknownFields(&record);
+      fields.AddVarint(200, values.size());
+      fields.AddFixed32(201, values.size() / 1000);
+      fields.AddFixed64(255, -values.size());
+      fields.AddLengthDelimited(32, std::string(values.size() % 700, 'x') + record.node());
+      fields.AddLengthDelimited(32, std::string(values.size() % 300, '\xe4'));
+      append_record(values, record);
+    }
+    values = merge_values(get_chunk_row_key(sample.key), values);
+    std::string coded;
+    std::string decoded;
+    EXPECT_TRUE(encode_row_fields(values, coded) && decode_row_fields(coded, decoded) && decoded == values);
+  }
+}
+
+TEST(ChunkTest, RandomBytesGiveDataLoss) {
+  std::mt19937 random(1);
+  const std::string key = read_sample_chunks().front().key;
+  for (int round = 0; round < 300; ++round) {
+    std::string chunk(1 + round, 2);
+    std::generate(chunk.begin() + 1, chunk.end(), [&] { return random() % 4 == 0 ? 0 : random(); });
+    std::string values;
+    EXPECT_TRUE(absl::IsDataLoss(decompress_chunk(key, chunk, values)));
+  }
+}
+
+TEST_P(ChunkFormatTest, DamagedChunkGivesDataLossAndNeverOtherValues) {
   constexpr size_t kHeaderSize = 6;
   std::mt19937 random(1);
-  for (SampleChunk& sample : read_sample_chunks()) {
+  for (SampleChunk& sample : read_sample_chunks(GetParam())) {
     std::string values;
     EXPECT_TRUE(absl::IsDataLoss(decompress_chunk(sample.key, sample.chunk.substr(0, 20), values)));
     sample.chunk[kHeaderSize + random() % (sample.chunk.size() - kHeaderSize - 1)] ^= 0x10;
@@ -159,9 +196,9 @@ TEST(ChunkTest, DamagedChunkGivesDataLossAndNeverOtherValues) {
 }
 
 // The digest does not cover the header, so nothing that a reader returns may depend on the header's values.
-TEST(ChunkTest, DamagedHeaderGivesDataLossOrTheSameRow) {
+TEST_P(ChunkFormatTest, DamagedHeaderGivesDataLossOrTheSameRow) {
   constexpr size_t kHeaderBitCount = 6 * 8;
-  const SampleChunk sample = read_sample_chunks().at(0);
+  const SampleChunk sample = read_sample_chunks(GetParam()).at(0);
   for (size_t bit = 0; bit < kHeaderBitCount; ++bit) {
     SCOPED_TRACE(bit);
     pb::RowDigest chunk = make_row_digest(get_chunk_row_key(sample.key), sample.values);

@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include <csignal>
+#include <random>
 
 #include "base/files.h"
 #include "index/call_evaluation.h"
@@ -139,7 +140,7 @@ TEST_F(StorageTest, RowOfVersion1TakesALateRecordAndIsThenMarkedForEarlierReleas
   ASSERT_TRUE(rows->flush_due_rows(kNow + kHour).ok());
   ASSERT_EQ(rows->get_buffered_size(), 0u);
   EXPECT_EQ(rows->read_row(key).value().values(), expected);
-  EXPECT_EQ(store->get_value("nformat_version").value(), "2");
+  EXPECT_EQ(store->get_value("nformat_version").value(), "3");
 }
 
 TEST_F(StorageTest, RefusesAnUnknownFormatVersion) {
@@ -182,8 +183,11 @@ TEST_F(StorageTest, MissingCurrentFileGivesDataLossAndKeepsTheTables) {
 
 TEST_F(StorageTest, ResumesAfterAFailedFlushAndWaitsForEachLaterOne) {
   ASSERT_TRUE(open_store().ok());
+  // Incompressible, so that no compaction in the background can shrink the tables by a value's size.
+  std::string value(1 << 20, 0);
+  std::ranges::generate(value, std::mt19937(1));
   const auto write_and_sync = [&](const std::string& key) {
-    RETURN_IF_ERROR(store->write_batch({{Mutation::Kind::kPut, key, std::string(1 << 20, 'v')}}));
+    RETURN_IF_ERROR(store->write_batch({{Mutation::Kind::kPut, key, value}}));
     return store->sync_data();
   };
   rlimit original_limit{};
@@ -199,7 +203,7 @@ TEST_F(StorageTest, ResumesAfterAFailedFlushAndWaitsForEachLaterOne) {
   for (const char* key : {"first", "second"}) {
     const uint64_t previous_size = store->get_disk_size();
     ASSERT_EQ(write_and_sync(key), absl::OkStatus());
-    EXPECT_GT(store->get_disk_size(), previous_size) << key;
+    EXPECT_GT(store->get_disk_size(), previous_size + value.size() / 2) << key;
   }
   ASSERT_TRUE(open_store().ok());
   EXPECT_TRUE(store->get_value("failed").value().has_value());
