@@ -121,12 +121,48 @@ void visit_hops(const Call& call, const auto& visitor) {
   }
 }
 
+bool is_egress(const pb::StreamRecord& stream) {
+  return stream.direction() == static_cast<uint32_t>(Direction::kEgress);
+}
+
+// True if `owner` captured the stream of `record` on another port of the same address. A NAT between two
+// nodes changes the port if another flow has it, even where it keeps the address.
+bool has_translated_port(std::span<const pb::Record* const> records, std::string_view owner,
+                         const pb::Record& record) {
+  const pb::StreamRecord& stream = record.stream();
+  // The endpoints of the owner and of the hop's other end.
+  const auto get_endpoints = [&](const pb::StreamRecord& other) {
+    const std::pair endpoints(decode_endpoint(other.source()), decode_endpoint(other.destination()));
+    return is_egress(stream) ? std::pair(endpoints.second, endpoints.first) : endpoints;
+  };
+  const auto [owner_endpoint, peer_endpoint] = get_endpoints(stream);
+  // By the owner's port.
+  std::map<uint16_t, RangeSet> captured_times;
+  std::map<uint16_t, RangeSet> paired_times;
+  for (const pb::Record* other_record : records) {
+    const pb::StreamRecord& other = other_record->stream();
+    if (other.protocol() != stream.protocol() || other.ssrc() != stream.ssrc()) continue;
+    const auto [endpoint, other_peer_endpoint] = get_endpoints(other);
+    if (endpoint.address != owner_endpoint.address || other_peer_endpoint.port != peer_endpoint.port)
+      continue;
+    if (is_egress(other) == is_egress(stream)) {
+      paired_times[endpoint.port].add_range(widen_range(from_proto(other.range()), kHopMargin));
+    } else if (other_record->node() == owner && other.lost_packet_count() <= stream.lost_packet_count()) {
+      captured_times[endpoint.port].add_range(from_proto(other.range()));
+    }
+  }
+  RangeSet unpaired_times;
+  for (auto& [port, times] : captured_times) {
+    times.remove_ranges(paired_times[port]);
+    for (const TimeRange& range : times.get_ranges())
+      unpaired_times.add_range(widen_range(range, 2 * kHopMargin));
+  }
+  return unpaired_times.contains_range(from_proto(stream.range()));
+}
+
 // Returns each node that lacks a stream entirely in `direction`, with a record of the hop's other end.
 std::multimap<std::string, const pb::StreamRecord*> list_absent_streams(const Call& call,
                                                                         Direction direction) {
-  const auto is_egress = [](const pb::StreamRecord& stream) {
-    return stream.direction() == static_cast<uint32_t>(Direction::kEgress);
-  };
   const bool is_sender = direction == Direction::kEgress;
   // It omits the other endpoint, which a NAT between the two nodes can change.
   const auto get_key = [&](const pb::StreamRecord& stream) {
@@ -151,7 +187,8 @@ std::multimap<std::string, const pb::StreamRecord*> list_absent_streams(const Ca
     if (remote_endpoint.empty() || is_egress(stream) == is_sender || captured_keys.contains(get_key(stream)))
       continue;
     for (const auto& [address, owner] : nodes_by_address) {
-      if (address == decode_endpoint(remote_endpoint).address && owner != record->node())
+      if (address == decode_endpoint(remote_endpoint).address && owner != record->node() &&
+          !has_translated_port(records, owner, *record))
         streams.emplace(owner, &stream);
     }
   }

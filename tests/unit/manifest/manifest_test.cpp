@@ -551,6 +551,50 @@ TEST_F(HopLossTest, SenderThatLacksAStreamHasAGap) {
   EXPECT_THAT(list_gaps(), ElementsAre("relay address_moved 1 30"));
 }
 
+// A NAT between the two nodes keeps the relay's address, and changes its port from 10000 to 34497.
+class TranslatedPortTest : public HopLossTest {
+ protected:
+  static std::string make_relay_endpoint(uint16_t port) {
+    return encode_endpoint({*parse_ip_address("198.18.0.1"), port});
+  }
+
+  TranslatedPortTest() { add_exact_stream("gateway", "rtp", 1400).set_source(make_relay_endpoint(34497)); }
+};
+
+TEST_F(TranslatedPortTest, SenderWithTheStreamOnAnotherPortHasNoGap) {
+  EXPECT_THAT(list_gaps(), ElementsAre("relay address_moved 1 30"));
+  add_exact_stream("relay", "rtp", 1400);
+  EXPECT_THAT(list_gaps(), IsEmpty());
+}
+
+TEST_F(TranslatedPortTest, SenderThatLacksPartOfTheStreamHasAGap) {
+  pb::StreamRecord& sent = add_exact_stream("relay", "rtp", 1390);
+  sent.set_lost_packet_count(10);
+  EXPECT_THAT(list_gaps(), ElementsAre("relay address_moved 1 30"));
+  sent.set_lost_packet_count(0);
+  sent.mutable_range()->set_end(get_time(29));
+  EXPECT_THAT(list_gaps(), ElementsAre("relay address_moved 1 30"));
+}
+
+TEST_F(TranslatedPortTest, StreamOfAnotherHopIsNoCounterpart) {
+  pb::StreamRecord& sent = add_exact_stream("relay", "rtp", 1400);
+  const std::string destination = sent.destination();
+  sent.set_destination(encode_endpoint({*parse_ip_address("198.18.9.9"), 1}));
+  EXPECT_THAT(list_gaps(), ElementsAre("relay address_moved 1 30"));
+  sent.set_destination(destination);
+  add_exact_stream("gateway", "rtp", 1400);
+  EXPECT_THAT(list_gaps(), ElementsAre("relay address_moved 1 30"));
+}
+
+TEST_F(ShortMoveTest, ReceiverWithTheStreamOnAnotherPortLacksNoStream) {
+  share_relay_address();
+  add_stream("gateway", "gateway", "rtp", 1400)
+      .set_destination(encode_endpoint({*parse_ip_address("198.18.0.1"), 34497}));
+  EXPECT_TRUE(has_gap_on_other());
+  add_stream("relay", "gateway", "rtp", 1400);
+  EXPECT_FALSE(has_gap_on_other());
+}
+
 TEST_F(HopLossTest, GapOfAnotherNodeAtAnotherTimeDoesNotExplainTheDifference) {
   add_exact_stream("gateway", "udp", 6);
   add_exact_stream("relay", "udp", 5);
