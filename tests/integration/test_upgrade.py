@@ -1,8 +1,10 @@
 """A rolling upgrade under load, from the previous release."""
 
 import json
+import re
 import signal
 import time
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -46,10 +48,16 @@ def add_unpublished_time(outage):
     return outage and [*outage[:2], outage[2] - MAX_PUBLICATION_LAG_SECONDS, outage[3]]
 
 
-def wait_for_takeover(cluster, name):
-    message = f"published the capture log of {name}"
-    log_files = [node.log_file for node in cluster.nodes.values()]
-    wait_until(lambda: any(message in file.read_text() for file in log_files), f"a mirror has {message}", 30)
+def has_finished_takeovers(cluster, name):
+    """A replaced mirror publishes its stale copy too, and can finish long before the current mirror."""
+    logs = {node.name: node.log_file.read_text() for node in cluster.nodes.values()}
+    started, finished = (
+        {node: log.count(f"{action} the capture log of {name}\n") for node, log in logs.items()}
+        for action in ("taking over", "published")
+    )
+    # The upgraded sniffer names the mirror with the newest copy, which it cannot read.
+    newest_mirrors = re.findall(r"starting a new capture log: the copy on (\S+) ", logs[name])
+    return started == finished and any(finished[node] for node in newest_mirrors or logs)
 
 
 def get_upgrade_order(node):
@@ -57,10 +65,10 @@ def get_upgrade_order(node):
     return "index" not in node.roles, "sniffer" not in node.roles
 
 
-def test_rolling_upgrade_keeps_stored_dumps_and_captures_calls():
+def test_rolling_upgrade_keeps_stored_dumps_and_captures_calls(tmp_path):
     topology = add_service_nodes(get_topology(SCENARIO), store_count=1)
     with (
-        start_cluster(topology, binary=find_binary(PREVIOUS_RELEASE)) as cluster,
+        start_cluster(topology, log_directory=tmp_path, binary=find_binary(PREVIOUS_RELEASE)) as cluster,
         play_traffic(cluster, SCENARIO) as playback,
     ):
         playback.sleep_until(EARLY_CALLS_END)
@@ -73,7 +81,9 @@ def test_rolling_upgrade_keeps_stored_dumps_and_captures_calls():
             assert hash_early_dumps(playback, outages + add_unpublished_time(outage)) == previous_digest, name
             outages += outage
             if cluster.nodes[name].interface_names:
-                wait_for_takeover(cluster, name)
+                wait_until(
+                    partial(has_finished_takeovers, cluster, name), f"the log of {name} is published", 30
+                )
         report = playback.check_calls(*outages)
         assert not report["violations"] and report["gap_share"] <= MAX_GAP_SHARE, json.dumps(report)
         assert hash_early_dumps(playback, outages) == previous_digest
