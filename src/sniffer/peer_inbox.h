@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
 #include "cluster/node_context.h"
 #include "proto/sniffer.pb.h"
 #include "runtime/synchronization.h"
@@ -30,7 +32,7 @@ class PeerInbox {
 
   Task<StatusOr<pb::Empty>> receive_updates(pb::PeerDeliveryRequest request);
 
-  std::map<std::string, SenderState> senders_;
+  absl::node_hash_map<std::string, SenderState> senders_;
   std::vector<pb::PeerUpdate> updates_;
   uint64_t received_count_ = 0;
   uint64_t committed_count_ = 0;

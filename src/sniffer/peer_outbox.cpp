@@ -110,10 +110,10 @@ void PeerOutbox::send_updates(std::vector<pb::QueuedPeerUpdate> updates, Timesta
       subtract_size(channel, channel.updates.back());
       channel.updates.pop_back();
     }
-    const size_t size = update.ByteSizeLong();
+    // This also sets the cached size, which a move would not keep.
+    const size_t size = channel.updates.emplace_back(std::move(update)).ByteSizeLong();
     channel.size += size;
     backlog_size_ += size;
-    channel.updates.push_back(std::move(update));
     if (destination == kDirectoryName) {
       directory_handler_(channel.first_number + channel.updates.size() - 1, channel.updates.back());
     } else {
@@ -122,8 +122,8 @@ void PeerOutbox::send_updates(std::vector<pb::QueuedPeerUpdate> updates, Timesta
     }
   }
   while (backlog_size_ > kMaxPeerBacklogSize) {
-    drop_first_update(
-        std::ranges::max_element(channels_, {}, [](const auto& entry) { return entry.second.size; })->second);
+    const auto get_size = [](const auto& entry) { return entry.second->size; };
+    drop_first_update(*std::ranges::max_element(busy_channels_, {}, get_size)->second);
   }
   std::erase_if(waiting_channels_, [&](Channel* channel) {
     if (channel->send_time > engine_time) return false;
@@ -181,25 +181,27 @@ Task<bool> PeerOutbox::send_request(Channel& channel, size_t size_limit) {
   bool is_bundled = size_limit > 0 && request.first_number() >= channel.sent_end_number;
   for (size_t size = 0; index < channel.updates.size() && size < size_limit; ++index) {
     is_bundled &= may_be_bundled(channel.updates[index]);
-    *request.add_updates() = channel.updates[index].update();
-    size += channel.updates[index].ByteSizeLong();
+    // Borrowed until the request is serialized.
+    request.mutable_updates()->UnsafeArenaAddAllocated(channel.updates[index].mutable_update());
+    size += channel.updates[index].GetCachedSize();
   }
   const uint64_t end_number = channel.next_unsent_number = channel.first_number + index;
   channel.sent_end_number = std::max(channel.sent_end_number, end_number);
 
   const std::string node = channel.updates.front().destination();
-  StatusOr<pb::Empty> response;
-  if (is_bundled && index == channel.updates.size()) {
-    response =
-        co_await context_.peers.call_bundled_rpc(node, node, kDeliverPeerUpdates, request, kRequestTimeout);
-  } else {
-    channel.direct_end_number = end_number;
-    response = co_await context_.peers.call_rpc(node, kDeliverPeerUpdates, request, kRequestTimeout);
-  }
+  is_bundled &= index == channel.updates.size();
+  if (!is_bundled) channel.direct_end_number = end_number;
+  Peers& peers = context_.peers;
+  Task<StatusOr<pb::Empty>> call =
+      is_bundled ? peers.call_bundled_rpc(node, node, kDeliverPeerUpdates, request, kRequestTimeout)
+                 : peers.call_rpc(node, kDeliverPeerUpdates, request, kRequestTimeout);
+  const int update_count = request.updates_size();
+  request.mutable_updates()->UnsafeArenaExtractSubrange(0, update_count, nullptr);
+  const StatusOr<pb::Empty> response = co_await call;
   if (response.ok()) last_acknowledgement_time_ = context_.loop.get_monotonic_time();
   if (response.ok() || !channel.is_optional) sites_.add_result(node, response.status());
   while (response.ok() && channel.first_number < end_number) remove_first_update(channel);
-  if (absl::IsFailedPrecondition(response.status()) && !request.updates().empty()) {
+  if (absl::IsFailedPrecondition(response.status()) && update_count > 0) {
     channel.last_received_number = std::max(channel.last_received_number, end_number - 1);
   } else if (!response.ok()) {
     channel.last_received_number = 0;
@@ -208,7 +210,7 @@ Task<bool> PeerOutbox::send_request(Channel& channel, size_t size_limit) {
 }
 
 void PeerOutbox::subtract_size(Channel& channel, const pb::QueuedPeerUpdate& update) {
-  const size_t size = update.ByteSizeLong();
+  const size_t size = update.GetCachedSize();
   channel.size -= size;
   backlog_size_ -= size;
 }
@@ -261,8 +263,8 @@ void PeerOutbox::save_cursors(pb::BatchMetadata& metadata) const {
 }
 
 void PeerOutbox::save_updates(pb::LogCheckpoint& checkpoint) const {
-  for (const auto& [destination, channel] : channels_) {
-    checkpoint.mutable_peer_updates()->Add(channel.updates.begin(), channel.updates.end());
+  for (const auto& [destination, channel] : busy_channels_) {
+    checkpoint.mutable_peer_updates()->Add(channel->updates.begin(), channel->updates.end());
   }
 }
 

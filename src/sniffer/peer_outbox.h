@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
 #include <deque>
 
 #include "base/partition_limit.h"
@@ -80,9 +82,9 @@ class PeerOutbox {
   const uint64_t session_id_;
   DirectoryHandler directory_handler_;
   SiteMonitor sites_{context_};
-  std::map<std::string, Channel> channels_;
-  std::map<std::string_view, const Channel*>
-      busy_channels_;                       // Those with updates. Keys are those of `channels_`.
+  absl::node_hash_map<std::string, Channel> channels_;
+  // Those with updates. Keys are those of `channels_`.
+  std::map<std::string_view, Channel*> busy_channels_;
   std::vector<Channel*> waiting_channels_;  // Those with a `send_time`.
   size_t backlog_size_ = 0;
   Timestamp last_acknowledgement_time_ = 0;  // Monotonic.
