@@ -22,7 +22,7 @@ uint64_t measure_compacted_size(KeyValueStore& store) {
 
 // Stores the rows in the order of their seals, as many at once as a flush does.
 void store_rows(std::vector<pb::Row> rows, KeyValueStore& store) {
-  constexpr size_t kFlushRowCount = 128;
+  constexpr size_t kFlushRowCount = 512;
   std::ranges::sort(rows, {}, [](const pb::Row& row) {
     const std::vector<pb::Record> seals = select_records(row.values(), {pb::Record::kSeal});
     return seals.empty() ? 0 : seals[0].seal().sealed_at();

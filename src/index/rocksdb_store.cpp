@@ -87,6 +87,7 @@ rocksdb::Options make_options(const std::shared_ptr<rocksdb::Cache>& block_cache
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   options.prefix_extractor.reset(rocksdb::NewCappedPrefixTransform(KeyValueStore::kPrefixSize));
   options.memtable_prefix_bloom_size_ratio = 0.02;
+  options.memtable_insert_with_hint_prefix_extractor.reset(rocksdb::NewCappedPrefixTransform(1));
   options.compression = rocksdb::kLZ4Compression;
   options.bottommost_compression = rocksdb::kZSTD;
   options.level_compaction_dynamic_level_bytes = true;
@@ -108,6 +109,19 @@ rocksdb::WriteOptions make_write_options() {
   rocksdb::WriteOptions options;
   options.disableWAL = true;  // sync_data flushes the memtable instead.
   return options;
+}
+
+// Sorts by key between the range deletions, so that each insertion into the memtable starts at the previous one.
+std::vector<const Mutation*> sort_mutations(const std::vector<Mutation>& mutations) {
+  std::vector<const Mutation*> sorted;
+  sorted.reserve(mutations.size());
+  for (const Mutation& mutation : mutations) sorted.push_back(&mutation);
+  for (auto first = sorted.begin(); first != sorted.end();) {
+    const auto last = std::ranges::find(first, sorted.end(), Mutation::Kind::kDeleteRange, &Mutation::kind);
+    std::ranges::stable_sort(first, last, {}, &Mutation::key);
+    first = last + (last != sorted.end());
+  }
+  return sorted;
 }
 
 class RocksDbStore : public KeyValueStore {
@@ -142,16 +156,16 @@ class RocksDbStore : public KeyValueStore {
   Status write_batch(const std::vector<Mutation>& mutations) override {
     ASSIGN_OR_RETURN(const auto lock, lock_database());
     rocksdb::WriteBatch batch;
-    for (const Mutation& mutation : mutations) {
-      switch (mutation.kind) {
+    for (const Mutation* mutation : sort_mutations(mutations)) {
+      switch (mutation->kind) {
         case Mutation::Kind::kPut:
-          batch.Put(mutation.key, mutation.value);
+          batch.Put(mutation->key, mutation->value);
           break;
         case Mutation::Kind::kDelete:
-          batch.Delete(mutation.key);
+          batch.Delete(mutation->key);
           break;
         case Mutation::Kind::kDeleteRange:
-          batch.DeleteRange(mutation.key, mutation.value);
+          batch.DeleteRange(mutation->key, mutation->value);
           break;
       }
     }

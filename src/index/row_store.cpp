@@ -11,9 +11,9 @@
 namespace callcap {
 namespace {
 
-// Few enough to stay in the L2 cache.
-constexpr size_t kFlushRowCount = 128;
-constexpr size_t kMaxFlushCount = 8;  // Per call of flush_due_rows.
+// The more keys a batch has, the nearer they are to each other in the memtable.
+constexpr size_t kFlushRowCount = 512;
+constexpr size_t kMaxFlushCount = 2;  // Per call of flush_due_rows.
 constexpr size_t kSalvageStepSize = size_t{1} << 20;
 constexpr size_t kListedDigestCount = 4096;
 constexpr Duration kMarkerSweepInterval = kMinute;
