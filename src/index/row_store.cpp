@@ -1,5 +1,6 @@
 #include "index/row_store.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
@@ -23,11 +24,17 @@ std::string make_progress_key() { return make_table_prefix(Table::kMetadata) + "
 
 std::string make_journal_start_key() { return make_table_prefix(Table::kMetadata) + "journal_start"; }
 
-void merge_buffered_values(pb::Row& stored, std::string_view buffered) {
-  stored.set_values(merge_values(
-      stored.key(), stored.values().empty() ? buffered : stored.mutable_values()->append(buffered)));
-  if (stored.values().size() > kMaxRowSize) stored.set_is_oversized(true);
-  if (stored.is_oversized()) stored.clear_values();
+void merge_row_values(pb::Row& row) {
+  row.set_values(merge_values(row.key(), row.values()));
+  if (row.values().size() > kMaxRowSize) row.set_is_oversized(true);
+  if (row.is_oversized()) row.clear_values();
+}
+
+template <typename Row, typename Projection>
+std::vector<std::string> list_row_keys(const std::vector<Row>& rows, Projection get_key) {
+  std::vector<std::string> keys;
+  std::ranges::transform(rows, std::back_inserter(keys), get_key);
+  return keys;
 }
 
 RangeSet find_damaged_positions(const SalvageReader& reader) {
@@ -170,6 +177,7 @@ StatusOr<bool> RowStore::flush_due_rows(Timestamp now) {
 Status RowStore::store_rows(const std::vector<pb::Row>& rows, Timestamp now) {
   RETURN_IF_ERROR(calls_.apply_rows());
   const auto is_unsealed = [this](const LegId& leg) { return unsealed_legs_.contains_leg(leg); };
+  const absl::Cleanup clear_marks = [&] { buffer_.clear_whole_marks(list_row_keys(rows, &pb::Row::key)); };
   if (buffer_.get_oldest_file_id() > last_replayed_file_id_) return table_.store_rows(rows, is_unsealed, now);
   // The journal also has values that were stored before the restart.
   std::vector<pb::Row> new_rows;
@@ -191,11 +199,10 @@ StatusOr<std::vector<std::string>> RowStore::store_copied_rows(size_t shard, std
   };
   written_shards_ |= get_shard_bit(shard);
   RETURN_IF_ERROR(calls_.store_copied_rows(shard, rows, is_buffered, [&](std::vector<Mutation> mutations) {
+    const absl::Cleanup clear_marks = [&] { buffer_.clear_whole_marks(list_row_keys(rows, &CopiedRow::key)); };
     return table_.store_copied_rows(rows, std::move(mutations), now);
   }));
-  std::vector<std::string> keys;
-  for (CopiedRow& row : rows) keys.push_back(std::move(row.key));
-  return keys;
+  return list_row_keys(rows, &CopiedRow::key);
 }
 
 Status RowStore::trim_journal() {
@@ -301,17 +308,29 @@ StatusOr<pb::Row> RowStore::read_row(const std::string& key) const {
 }
 
 // A flush stores a row and then removes it from the buffer, so readers take the buffer first.
-StatusOr<pb::Row> RowStore::read_uncached_row(const std::string& key) const {
-  const std::string buffered = buffer_.get_values(key);
+StatusOr<pb::Row> RowStore::read_unmerged_row(const std::string& key) const {
+  WriteBuffer::BufferedRow buffered = buffer_.get_row(key);
+  if (buffered.is_whole) return make_row(key, std::move(buffered.values));
   ASSIGN_OR_RETURN(pb::Row row, table_.read_row(key));
-  merge_buffered_values(row, buffered);
+  if (buffered.values.empty()) return row;
+  if (!row.values().empty()) {
+    row.mutable_values()->append(buffered.values);
+    return row;
+  }
+  if (!row.is_oversized()) buffer_.mark_whole_row(key, buffered.store_count);
+  row.set_values(std::move(buffered.values));
+  return row;
+}
+
+StatusOr<pb::Row> RowStore::read_uncached_row(const std::string& key) const {
+  ASSIGN_OR_RETURN(pb::Row row, read_unmerged_row(key));
+  merge_row_values(row);
   return row;
 }
 
 StatusOr<std::string> RowStore::read_unmerged_values(const std::string& key) const {
-  const std::string buffered = buffer_.get_values(key);
-  ASSIGN_OR_RETURN(const pb::Row row, table_.read_row(key));
-  return row.values() + buffered;
+  ASSIGN_OR_RETURN(pb::Row row, read_unmerged_row(key));
+  return std::move(*row.mutable_values());
 }
 
 StatusOr<pb::ReadRowsResponse> RowStore::read_range(const KeyRange& range, size_t limit) const {
@@ -327,7 +346,8 @@ StatusOr<pb::ReadRowsResponse> RowStore::read_range(const KeyRange& range, size_
       response.set_next_key(key);
       break;
     }
-    merge_buffered_values(parts.first, parts.second);
+    parts.first.mutable_values()->append(parts.second);
+    merge_row_values(parts.first);
     *response.add_rows() = std::move(parts.first);
   }
   return response;

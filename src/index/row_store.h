@@ -82,6 +82,7 @@ class RowStore {
  private:
   void apply_rows(std::span<const RowView> rows, Timestamp journal_file_id, Timestamp now);
   Status store_rows(const std::vector<pb::Row>& rows, Timestamp now);
+  StatusOr<pb::Row> read_unmerged_row(const std::string& key) const;
   StatusOr<std::string> read_unmerged_values(const std::string& key) const;
   StatusOr<pb::Row> read_uncached_row(const std::string& key) const;
   StatusOr<pb::ReadRowsResponse> read_range(const KeyRange& range, size_t limit) const;
@@ -89,7 +90,7 @@ class RowStore {
   KeyValueStore& store_;
 
   Journal journal_;
-  WriteBuffer buffer_;
+  mutable WriteBuffer buffer_;
   RowTable table_;
   CallTable calls_{store_, std::bind_front(&RowStore::read_unmerged_values, this)};
   mutable RowCache coverage_cache_;

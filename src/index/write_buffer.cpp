@@ -125,10 +125,23 @@ void WriteBuffer::remove_shards(ShardMask shards) {
   });
 }
 
-std::string WriteBuffer::get_values(std::string_view key) const {
+void WriteBuffer::mark_whole_row(std::string_view key, uint64_t store_count) {
+  const std::lock_guard lock(mutex_);
+  if (Entry* entry = find_entry(key); entry && store_count == store_count_) entry->is_whole = true;
+}
+
+void WriteBuffer::clear_whole_marks(std::span<const std::string> keys) {
+  const std::lock_guard lock(mutex_);
+  ++store_count_;
+  for (const std::string& key : keys) {
+    if (Entry* entry = find_entry(key)) entry->is_whole = false;
+  }
+}
+
+WriteBuffer::BufferedRow WriteBuffer::get_row(std::string_view key) const {
   const std::lock_guard lock(mutex_);
   const Entry* entry = find_entry(key);
-  return entry ? entry->values : std::string();
+  return entry ? BufferedRow{entry->values, entry->is_whole, store_count_} : BufferedRow();
 }
 
 std::vector<pb::Row> WriteBuffer::get_rows(const KeyRange& range, ShardMask shards, size_t limit) const {

@@ -25,8 +25,21 @@ class WriteBuffer {
   // Must not be called while rows from take_due_rows are outstanding.
   void remove_shards(ShardMask shards);
 
+  struct BufferedRow {
+    std::string values;
+    bool is_whole = false;  // The tables have no chunk of the row.
+    uint64_t store_count = 0;
+  };
+
+  // Records that the tables had no chunk of `key` after get_row returned `store_count`. It has no effect if
+  // clear_whole_marks was called since.
+  void mark_whole_row(std::string_view key, uint64_t store_count);
+  // Call it after each attempt to store chunks of `keys`, and before remove_rows.
+  void clear_whole_marks(std::span<const std::string> keys);
+
   // Returned values are not canonical.
-  std::string get_values(std::string_view key) const;
+  BufferedRow get_row(std::string_view key) const;
+  std::string get_values(std::string_view key) const { return get_row(key).values; }
   std::vector<pb::Row> get_rows(const KeyRange& range, ShardMask shards, size_t limit) const;
   // The oldest journal file that has a buffered value, or kMaxTimestamp.
   Timestamp get_oldest_file_id() const;
@@ -38,6 +51,7 @@ class WriteBuffer {
     std::string values;
     Timestamp journal_file_id = kMaxTimestamp;  // The oldest that has one of `values`.
     Timestamp due_time = kMaxTimestamp;
+    bool is_whole = false;
   };
 
   // The first bytes of Entry::key, so that most comparisons need no further cache miss, and a view of it.
@@ -57,6 +71,7 @@ class WriteBuffer {
   std::map<Timestamp, std::vector<std::string>> schedule_;
   std::map<Timestamp, size_t> entry_counts_;  // By Entry::journal_file_id.
   size_t size_ = 0;
+  uint64_t store_count_ = 0;  // The calls of clear_whole_marks.
 };
 
 }  // namespace callcap
