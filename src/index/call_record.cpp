@@ -89,18 +89,37 @@ pb::CallRecord::Quality find_peer_quality(const pb::Manifest& manifest, const Ip
                              : make_quality(make_call_summary(peer.select_media(manifest)));
 }
 
+void add_latest_version(const LegId& leg, pb::CallRecordVersion version, CallRecordVersions& versions) {
+  const auto get_rank = [](const pb::CallRecordVersion& ranked) {
+    return std::tuple(ranked.version(), ranked.has_content(), ranked.written_at());
+  };
+  const auto [entry, is_first] = versions.try_emplace({version.start(), leg});
+  pb::CallRecordVersion& latest = entry->second;
+  if (is_first || get_rank(version) > get_rank(latest) ||
+      (get_rank(version) == get_rank(latest) && version.SerializeAsString() > latest.SerializeAsString()))
+    latest = std::move(version);
+}
+
+std::vector<std::string_view> list_distinct_seals(std::string_view values) {
+  std::vector<std::string_view> seals;
+  while (const auto value = take_value(values)) {
+    if (read_record_header(*value).fact == pb::Record::kSeal) seals.push_back(*value);
+  }
+  std::ranges::sort(seals);
+  seals.erase(std::ranges::unique(seals).begin(), seals.end());
+  return seals;
+}
+
+std::vector<std::string_view> list_serialized_versions(std::string_view seal) {
+  return find_nested_fields(seal, pb::Record::kSealFieldNumber, pb::SealRecord::kCallRecordsFieldNumber);
+}
+
 }  // namespace
 
-void add_latest_versions(const LegId& leg, const pb::Record& record, CallRecordVersions& versions) {
-  const auto get_rank = [](const pb::CallRecordVersion& version) {
-    return std::tuple(version.version(), version.has_content(), version.written_at());
-  };
-  for (const pb::CallRecordVersion& version : record.seal().call_records()) {
-    const auto [entry, is_first] = versions.try_emplace({version.start(), leg}, version);
-    pb::CallRecordVersion& latest = entry->second;
-    if (is_first || get_rank(version) < get_rank(latest)) continue;
-    if (get_rank(version) > get_rank(latest) || version.SerializeAsString() > latest.SerializeAsString())
-      latest = version;
+void add_recorded_ids(const LegId& leg, std::string_view values, std::set<ManifestId>& ids) {
+  for (const std::string_view seal : list_distinct_seals(values)) {
+    for (const std::string_view version : list_serialized_versions(seal))
+      ids.insert({static_cast<Timestamp>(find_varint_field(version, pb::CallRecordVersion::kStartFieldNumber)), leg});
   }
 }
 
@@ -108,17 +127,21 @@ CallRecordVersions list_row_versions(const LegId& leg, std::string_view values) 
   CallRecordVersions versions;
   const std::string merged =
       contains_fact(values, {pb::Record::kDeletion}) ? merge_values(make_leg_key(leg), values) : "";
-  for (const pb::Record& record : select_records(merged.empty() ? values : merged, {pb::Record::kSeal})) {
+  for (const std::string_view seal : list_distinct_seals(merged.empty() ? values : merged)) {
     // The call of such a seal had expired before its backup.
-    if (record.restored_horizon() == 0) add_latest_versions(leg, record, versions);
+    if (find_varint_field(seal, pb::Record::kRestoredHorizonFieldNumber) != 0) continue;
+    for (const std::string_view version : list_serialized_versions(seal))
+      add_latest_version(leg, parse_message<pb::CallRecordVersion>(version), versions);
   }
   return versions;
 }
 
 CallRecordVersions list_call_versions(const Call& call) {
   CallRecordVersions versions;
-  for (const pb::Record* record : call.get_records(pb::Record::kSeal))
-    add_latest_versions(from_proto(record->leg()), *record, versions);
+  for (const pb::Record* record : call.get_records(pb::Record::kSeal)) {
+    for (const pb::CallRecordVersion& version : record->seal().call_records())
+      add_latest_version(from_proto(record->leg()), version, versions);
+  }
   return versions;
 }
 

@@ -11,8 +11,8 @@ namespace callcap {
 
 using CallRecordVersions = std::map<ManifestId, pb::CallRecordVersion>;
 
-// Adds the versions in the seal `record` of `leg` that are later than those in `versions`.
-void add_latest_versions(const LegId& leg, const pb::Record& record, CallRecordVersions& versions);
+// Adds the ids of all versions in the seals among `values`, which are of the row of `leg`.
+void add_recorded_ids(const LegId& leg, std::string_view values, std::set<ManifestId>& ids);
 // Returns the latest versions in a leg row, without those that a tombstone in `values` erases.
 CallRecordVersions list_row_versions(const LegId& leg, std::string_view values);
 CallRecordVersions list_call_versions(const Call& call);

@@ -156,19 +156,15 @@ StatusOr<bool> CallTable::roll_up_records(size_t shard, Timestamp end) {
 }
 
 Status CallTable::update_leg(const LegId& leg, const std::string& added_values, Update& update) {
-  CallRecordVersions affected;
-  const auto add_affected = [&](std::string_view values) {
-    for (const pb::Record& seal : select_records(values, {pb::Record::kSeal}))
-      add_latest_versions(leg, seal, affected);
-  };
-  add_affected(added_values);
+  std::set<ManifestId> affected;
+  add_recorded_ids(leg, added_values, affected);
   const bool has_tombstone = contains_fact(added_values, {pb::Record::kDeletion});
   if (affected.empty() && !has_tombstone) return absl::OkStatus();
   ASSIGN_OR_RETURN(std::string values, read_row_(make_leg_key(leg)));
-  if (has_tombstone) add_affected(values);
+  if (has_tombstone) add_recorded_ids(leg, values, affected);
   values += added_values;
   CallRecordVersions latest = list_row_versions(leg, values);
-  for (const auto& [id, version] : affected) {
+  for (const ManifestId& id : affected) {
     if (id.start >= expired_until_) RETURN_IF_ERROR(update_call(id, latest[id], update));
   }
   return absl::OkStatus();

@@ -1,11 +1,11 @@
 #include "index/field_list.h"
 
 #include "index/row.h"
+#include "index/varint_word.h"
 
 namespace callcap {
 namespace {
 
-constexpr uint64_t kContinuationBits = 0x8080808080808080;
 constexpr std::array<uint8_t, kFieldKindCount> kWireTypes = {0, 1, 5, 2, 2, 2};
 
 // The order that gives the smallest chunks.
@@ -19,11 +19,8 @@ size_t get_fact_rank(pb::Record::FactCase fact) {
 // Reads up to 10 bytes. Sizes vary too much for a loop's branch to be predicted.
 uint64_t read_padded_varint(const uint8_t*& input) {
   uint64_t word = load_unaligned<uint64_t>(input);
-  const uint64_t end_bits = ~word & kContinuationBits;
-  word &= (end_bits ^ (end_bits - 1)) & ~kContinuationBits;
-  word = (word & 0x007f007f007f007f) | (word & 0x7f007f007f007f00) >> 1;
-  word = (word & 0x00003fff00003fff) | (word & 0x3fff00003fff0000) >> 2;
-  word = (word & 0x000000000fffffff) | (word & 0x0fffffff00000000) >> 4;
+  const uint64_t end_bits = ~word & kVarintContinuationBits;
+  word = join_varint_groups(word & (end_bits ^ (end_bits - 1)));
   if (end_bits != 0) {
     input += std::countr_zero(end_bits) / 8 + 1;
     return word;
@@ -36,9 +33,7 @@ uint64_t read_padded_varint(const uint8_t*& input) {
 // Writes up to 10 bytes, of which only the varint's count.
 char* write_padded_varint(char* output, uint64_t value) {
   const unsigned size = get_varint_size(value);
-  uint64_t word = (value & 0x000000000fffffff) | (value << 4 & 0x0fffffff00000000);
-  word = (word & 0x00003fff00003fff) | (word << 2 & 0x3fff00003fff0000);
-  word = (word & 0x007f007f007f007f) | (word << 1 & 0x7f007f007f007f00) | kContinuationBits;
+  const uint64_t word = split_varint_groups(value) | kVarintContinuationBits;
   std::memcpy(output, &word, sizeof(word));
   output[8] = static_cast<char>(value >> 56 | 0x80);
   output[9] = 1;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "fragment/byte_stream.h"
+#include "index/varint_word.h"
 #include "manifest/call.h"
 #include "manifest/timeouts.h"
 #include "records/conversions.h"
@@ -88,6 +89,25 @@ bool visit_fields(std::string_view message, Visitor visit) {
     }
   }
   return input.ConsumedEntireMessage();
+}
+
+bool is_fact_number(uint64_t field) { return field >= pb::Record::kLegState && field <= pb::Record::kEarlySeal; }
+
+// Returns false unless `value` starts with a short node name, a time of 8 bytes and a fact with a tag of one byte.
+bool read_usual_header(std::string_view value, RecordHeader& header) {
+  constexpr uint8_t kNodeTag = pb::Record::kNodeFieldNumber * 8 + WireFormat::WIRETYPE_LENGTH_DELIMITED;
+  constexpr uint8_t kTimeTag = pb::Record::kTimeFieldNumber * 8;
+  const ByteView bytes = as_bytes(value);
+  if (bytes.size() < 2 || bytes[0] != kNodeTag || bytes[1] >= 0x80 || bytes.size() < bytes[1] + 12u) return false;
+  const uint8_t* time_field = &bytes[2 + bytes[1]];
+  const auto time = load_unaligned<uint64_t>(time_field + 1);
+  const uint8_t fact_tag = time_field[9];
+  if (time_field[0] != kTimeTag || (time & kVarintContinuationBits) != kVarintContinuationBits >> 8 ||
+      fact_tag >= 0x80 || !is_fact_number(fact_tag / 8))
+    return false;
+  header = {value.substr(2, bytes[1]), static_cast<Timestamp>(join_varint_groups(time)),
+            static_cast<pb::Record::FactCase>(fact_tag / 8)};
+  return true;
 }
 
 }  // namespace
@@ -174,7 +194,16 @@ void append_record(std::string& values, pb::Record record) {
   record.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(&values[values.size() - size]));
 }
 
-[[gnu::flatten]] std::optional<std::string_view> take_value(std::string_view& values) {
+std::optional<std::string_view> take_value(std::string_view& values) {
+  // Nearly all sizes have one or two bytes.
+  if (const ByteView bytes = as_bytes(values); bytes.size() >= 2 && (bytes[0] & bytes[1] & 0x80) == 0) {
+    const size_t prefix_size = 1 + bytes[0] / 0x80;
+    const size_t size = bytes[0] % 0x80 + bytes[0] / 0x80 * bytes[1] * 0x80;
+    if (prefix_size + size <= values.size()) {
+      values.remove_prefix(prefix_size + size);
+      return std::string_view(values.data() - size, size);
+    }
+  }
   ByteReader reader(as_bytes(values));
   const ByteView value = reader.read_sized_bytes();
   values = as_text(reader.get_remaining());
@@ -254,14 +283,15 @@ pb::Row make_record_row(pb::Record record) {
   return row;
 }
 
-[[gnu::flatten]] RecordHeader read_record_header(std::string_view value) {
+RecordHeader read_record_header(std::string_view value) {
   RecordHeader header;
+  if (read_usual_header(value, header)) return header;
   // `time` is the only field of Record that is not length-delimited, and the fact is serialized last.
   for (ByteReader reader(as_bytes(value)); !reader.get_remaining().empty();) {
     const uint64_t field = reader.read_varint() >> 3;
     if (field == pb::Record::kTimeFieldNumber) {
       header.time = reader.read_varint();
-    } else if (field >= pb::Record::kLegState && field <= pb::Record::kEarlySeal) {
+    } else if (is_fact_number(field)) {
       header.fact = static_cast<pb::Record::FactCase>(field);
       break;
     } else if (const ByteView content = reader.read_sized_bytes(); field == pb::Record::kNodeFieldNumber) {
@@ -269,6 +299,28 @@ pb::Row make_record_row(pb::Record record) {
     }
   }
   return header;
+}
+
+std::vector<std::string_view> find_nested_fields(std::string_view message, int outer_number, int inner_number) {
+  std::vector<std::string_view> fields;
+  const bool is_valid = visit_fields(message, [&](int outer, std::string_view outer_content) {
+    return outer != outer_number || visit_fields(outer_content, [&](int inner, std::string_view content) {
+      if (inner == inner_number) fields.push_back(content);
+      return true;
+    });
+  });
+  if (!is_valid) fields.clear();
+  return fields;
+}
+
+uint64_t find_varint_field(std::string_view message, int number) {
+  google::protobuf::io::CodedInputStream input(as_bytes(message).data(), static_cast<int>(message.size()));
+  uint64_t value = 0;
+  while (const uint32_t tag = input.ReadTag()) {
+    const bool is_match = tag == WireFormat::MakeTag(number, WireFormat::WIRETYPE_VARINT);
+    if (!(is_match ? input.ReadVarint64(&value) : WireFormat::SkipField(&input, tag))) return 0;
+  }
+  return value;
 }
 
 const pb::Record& parse_record(std::string_view value, google::protobuf::Arena& arena) {

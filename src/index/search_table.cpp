@@ -1,5 +1,7 @@
 #include "index/search_table.h"
 
+#include <absl/strings/str_cat.h>
+
 #include <set>
 
 #include "index/search_terms.h"
@@ -129,18 +131,27 @@ std::vector<Mutation> make_search_mutations(std::string_view row_key, std::strin
   // Revisions of a call can have different terms. A superset is correct, because the client checks each
   // match.
   std::map<std::string, std::string> entries;
-  for (const pb::Record& record : select_records(values, {pb::Record::kSeal, pb::Record::kKeep})) {
-    const pb::SearchEntry& entry =
-        record.has_keep() ? record.keep().search_entry() : record.seal().search_entry();
+  while (const auto value = take_value(values)) {
+    const pb::Record::FactCase fact = read_record_header(*value).fact;
+    if (fact != pb::Record::kSeal && fact != pb::Record::kKeep) continue;
+    const bool is_kept = fact == pb::Record::kKeep;
+    const std::vector<std::string_view> fields = find_nested_fields(
+        *value, fact, is_kept ? int{pb::KeepRecord::kSearchEntryFieldNumber} : pb::SealRecord::kSearchEntryFieldNumber);
+    const auto entry = parse_message<pb::SearchEntry>(fields.empty() ? "" : fields.back());
     if (entry.call_start() == 0) continue;
-    const int64_t bucket = record.has_keep() ? kKeptBucket : entry.call_start() / kHour;
+    const int64_t bucket = is_kept ? kKeptBucket : entry.call_start() / kHour;
     const std::string position = encode_search_position({entry.call_start(), parse_leg_key(row_key)});
     entries[make_term_prefix(bucket, "") + position] += join_terms(entry);
+    const std::string prefix = make_bucket_prefix(bucket);
     for (const std::string& term : list_key_terms(entry))
-      entries.try_emplace(make_term_prefix(bucket, term) + position);
+      entries.try_emplace(absl::StrCat(prefix, term, absl::string_view("", 1), position));
   }
   std::vector<Mutation> mutations;
-  for (auto& [key, value] : entries) mutations.push_back({Mutation::Kind::kPut, key, std::move(value)});
+  mutations.reserve(entries.size());
+  while (!entries.empty()) {
+    auto entry = entries.extract(entries.begin());
+    mutations.push_back({Mutation::Kind::kPut, std::move(entry.key()), std::move(entry.mapped())});
+  }
   return mutations;
 }
 

@@ -209,6 +209,22 @@ TEST_F(StorageTest, ResumesAfterAFailedFlushAndWaitsForEachLaterOne) {
   EXPECT_TRUE(store->get_value("failed").value().has_value());
 }
 
+TEST_F(StorageTest, BatchHasTheEffectOfItsMutationsInTheirOrder) {
+  ASSERT_TRUE(open_store().ok());
+  using enum Mutation::Kind;
+  std::vector<Mutation> mutations = {{kPut, "z4", "erased"}, {kPut, "z2", "erased"}, {kDeleteRange, "z3", "z5"},
+                                     {kDelete, "z2"},        {kDeleteRange, "z0", "z2"}, {kPut, "z3", "kept"}};
+  for (int version = 0; version < 100; ++version) mutations.push_back({kPut, "z1", std::to_string(version)});
+  ASSERT_TRUE(store->write_batch(mutations).ok());
+  std::string entries;
+  const auto append_entry = [&](std::string_view key, std::string_view value) {
+    entries.append(key).append("=").append(value).append(" ");
+    return true;
+  };
+  ASSERT_TRUE(store->scan_range(make_prefix_range("z"), append_entry).ok());
+  EXPECT_EQ(entries, "z1=99 z3=kept ");
+}
+
 TEST_F(StorageTest, DeletionLeavesNoTraceInAnyFile) {
   ASSERT_TRUE(open_store().ok());
   const std::string number = "4917263058";
