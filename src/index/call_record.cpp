@@ -119,7 +119,9 @@ std::vector<std::string_view> list_serialized_versions(std::string_view seal) {
 void add_recorded_ids(const LegId& leg, std::string_view values, std::set<ManifestId>& ids) {
   for (const std::string_view seal : list_distinct_seals(values)) {
     for (const std::string_view version : list_serialized_versions(seal))
-      ids.insert({static_cast<Timestamp>(find_varint_field(version, pb::CallRecordVersion::kStartFieldNumber)), leg});
+      ids.insert(
+          {static_cast<Timestamp>(find_varint_field(version, pb::CallRecordVersion::kStartFieldNumber)),
+           leg});
   }
 }
 

@@ -111,7 +111,8 @@ rocksdb::WriteOptions make_write_options() {
   return options;
 }
 
-// Sorts by key between the range deletions, so that each insertion into the memtable starts at the previous one.
+// Sorts by key between the range deletions, so that each insertion into the memtable starts at the previous
+// one.
 std::vector<const Mutation*> sort_mutations(const std::vector<Mutation>& mutations) {
   std::vector<const Mutation*> sorted;
   sorted.reserve(mutations.size());

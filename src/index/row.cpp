@@ -91,14 +91,18 @@ bool visit_fields(std::string_view message, Visitor visit) {
   return input.ConsumedEntireMessage();
 }
 
-bool is_fact_number(uint64_t field) { return field >= pb::Record::kLegState && field <= pb::Record::kEarlySeal; }
+bool is_fact_number(uint64_t field) {
+  return field >= pb::Record::kLegState && field <= pb::Record::kEarlySeal;
+}
 
-// Returns false unless `value` starts with a short node name, a time of 8 bytes and a fact with a tag of one byte.
+// Returns false unless `value` starts with a short node name, a time of 8 bytes and a fact with a tag of one
+// byte.
 bool read_usual_header(std::string_view value, RecordHeader& header) {
   constexpr uint8_t kNodeTag = pb::Record::kNodeFieldNumber * 8 + WireFormat::WIRETYPE_LENGTH_DELIMITED;
   constexpr uint8_t kTimeTag = pb::Record::kTimeFieldNumber * 8;
   const ByteView bytes = as_bytes(value);
-  if (bytes.size() < 2 || bytes[0] != kNodeTag || bytes[1] >= 0x80 || bytes.size() < bytes[1] + 12u) return false;
+  if (bytes.size() < 2 || bytes[0] != kNodeTag || bytes[1] >= 0x80 || bytes.size() < bytes[1] + 12u)
+    return false;
   const uint8_t* time_field = &bytes[2 + bytes[1]];
   const auto time = load_unaligned<uint64_t>(time_field + 1);
   const uint8_t fact_tag = time_field[9];
@@ -301,13 +305,14 @@ RecordHeader read_record_header(std::string_view value) {
   return header;
 }
 
-std::vector<std::string_view> find_nested_fields(std::string_view message, int outer_number, int inner_number) {
+std::vector<std::string_view> find_nested_fields(std::string_view message, int outer_number,
+                                                 int inner_number) {
   std::vector<std::string_view> fields;
   const bool is_valid = visit_fields(message, [&](int outer, std::string_view outer_content) {
     return outer != outer_number || visit_fields(outer_content, [&](int inner, std::string_view content) {
-      if (inner == inner_number) fields.push_back(content);
-      return true;
-    });
+             if (inner == inner_number) fields.push_back(content);
+             return true;
+           });
   });
   if (!is_valid) fields.clear();
   return fields;

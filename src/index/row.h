@@ -90,7 +90,8 @@ struct RecordHeader {
 
 RecordHeader read_record_header(std::string_view value);
 // These two read a part of a serialized message, and return nothing or 0 if they find it malformed.
-std::vector<std::string_view> find_nested_fields(std::string_view message, int outer_number, int inner_number);
+std::vector<std::string_view> find_nested_fields(std::string_view message, int outer_number,
+                                                 int inner_number);
 uint64_t find_varint_field(std::string_view message, int number);
 // Returns an empty record if `value` is malformed.
 const pb::Record& parse_record(std::string_view value, google::protobuf::Arena& arena);

@@ -199,7 +199,9 @@ StatusOr<std::vector<std::string>> RowStore::store_copied_rows(size_t shard, std
   };
   written_shards_ |= get_shard_bit(shard);
   RETURN_IF_ERROR(calls_.store_copied_rows(shard, rows, is_buffered, [&](std::vector<Mutation> mutations) {
-    const absl::Cleanup clear_marks = [&] { buffer_.clear_whole_marks(list_row_keys(rows, &CopiedRow::key)); };
+    const absl::Cleanup clear_marks = [&] {
+      buffer_.clear_whole_marks(list_row_keys(rows, &CopiedRow::key));
+    };
     return table_.store_copied_rows(rows, std::move(mutations), now);
   }));
   return list_row_keys(rows, &CopiedRow::key);

@@ -136,7 +136,8 @@ std::vector<Mutation> make_search_mutations(std::string_view row_key, std::strin
     if (fact != pb::Record::kSeal && fact != pb::Record::kKeep) continue;
     const bool is_kept = fact == pb::Record::kKeep;
     const std::vector<std::string_view> fields = find_nested_fields(
-        *value, fact, is_kept ? int{pb::KeepRecord::kSearchEntryFieldNumber} : pb::SealRecord::kSearchEntryFieldNumber);
+        *value, fact,
+        is_kept ? int{pb::KeepRecord::kSearchEntryFieldNumber} : pb::SealRecord::kSearchEntryFieldNumber);
     const auto entry = parse_message<pb::SearchEntry>(fields.empty() ? "" : fields.back());
     if (entry.call_start() == 0) continue;
     const int64_t bucket = is_kept ? kKeptBucket : entry.call_start() / kHour;

@@ -41,7 +41,9 @@ class BufferedRowTest : public testing::Test {
     ASSERT_EQ(rows.get_buffered_size(), 0u);
   }
 
-  size_t count_records() { return split_values(rows.read_row(make_leg_key(leg.get_id())).value().values()).size(); }
+  size_t count_records() {
+    return split_values(rows.read_row(make_leg_key(leg.get_id())).value().values()).size();
+  }
 
   const TestLeg leg{.call_id = "call", .start = kNow};
   TemporaryDirectory directory;

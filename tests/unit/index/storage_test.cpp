@@ -212,8 +212,9 @@ TEST_F(StorageTest, ResumesAfterAFailedFlushAndWaitsForEachLaterOne) {
 TEST_F(StorageTest, BatchHasTheEffectOfItsMutationsInTheirOrder) {
   ASSERT_TRUE(open_store().ok());
   using enum Mutation::Kind;
-  std::vector<Mutation> mutations = {{kPut, "z4", "erased"}, {kPut, "z2", "erased"}, {kDeleteRange, "z3", "z5"},
-                                     {kDelete, "z2"},        {kDeleteRange, "z0", "z2"}, {kPut, "z3", "kept"}};
+  std::vector<Mutation> mutations = {{kPut, "z4", "erased"},     {kPut, "z2", "erased"},
+                                     {kDeleteRange, "z3", "z5"}, {kDelete, "z2"},
+                                     {kDeleteRange, "z0", "z2"}, {kPut, "z3", "kept"}};
   for (int version = 0; version < 100; ++version) mutations.push_back({kPut, "z1", std::to_string(version)});
   ASSERT_TRUE(store->write_batch(mutations).ok());
   std::string entries;
