@@ -87,7 +87,6 @@ rocksdb::Options make_options(const std::shared_ptr<rocksdb::Cache>& block_cache
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   options.prefix_extractor.reset(rocksdb::NewCappedPrefixTransform(KeyValueStore::kPrefixSize));
   options.memtable_prefix_bloom_size_ratio = 0.02;
-  options.memtable_insert_with_hint_prefix_extractor.reset(rocksdb::NewCappedPrefixTransform(1));
   options.compression = rocksdb::kLZ4Compression;
   options.bottommost_compression = rocksdb::kZSTD;
   options.level_compaction_dynamic_level_bytes = true;
@@ -111,8 +110,8 @@ rocksdb::WriteOptions make_write_options() {
   return options;
 }
 
-// Sorts by key between the range deletions, so that each insertion into the memtable starts at the previous
-// one.
+// Sorts by key between the range deletions, so that each insertion into the memtable finds the path of the
+// previous one in the cache. Insertion hints would corrupt a memtable with range deletions in RocksDB 7.8.
 std::vector<const Mutation*> sort_mutations(const std::vector<Mutation>& mutations) {
   std::vector<const Mutation*> sorted;
   sorted.reserve(mutations.size());
