@@ -22,7 +22,7 @@ The engine examines a UDP datagram before it logs it, and logs a `SkippedMessage
 
 | Risk | Rule |
 |---|---|
-| Its child on a B2BUA would be captured as a call | A sent leg without a parent is refused too, for 5 minutes after a refusal, or whenever it names a refused Call-ID |
+| Its child on a B2BUA would be captured as a call | A sent leg that names a refused Call-ID, or has a refused INVITE's value and numbers, is refused too. Other legs without a parent are shed with a leg, or have a gap |
 | Its child would join an admitted call with the same constant | The link keys of refused INVITEs are kept for 40 s, and such a link is in doubt |
 | The INVITE is a part of an admitted call | An INVITE with `Replaces`, or from outside with a parent's Call-ID, gets a leg. So does one from a node that has added a leg to an established call |
 | Its media would join the previous call on its port | Watermarks list the times of skipped SDP. Unlike a loss, these hide no end of a known call |
@@ -62,6 +62,18 @@ No process crashed. At 26,300 calls/s the backlog filled the 2 GiB for moved pac
   where shed calls can still have bindings. The threshold is now 95%.
 - A second proxy first waited for the root of every leg from a node that had ever sent it a child leg, and fell 20 s behind.
 - The legs of a refused call are not linked, so two of them matched each stream on the relay, and the stream was withheld. Shed candidates are no rivals now.
+
+## Keeping it
+
+Testers found [three ways](bugs/early-refusal-skips-other-calls.md) in which it skipped the messages of other calls, so its removal was weighed. One run of `proxy_benchmark` at 500 calls/s, both builds at once on a loaded machine:
+
+| Call | Before, µs | After, µs | Log bytes before; after |
+|---|--:|--:|--:|
+| Admitted | 400 | 427 | 12,073; 12,073 |
+| Shed, with its legs | 332 | 346 | 11,967; 11,967 |
+| Refused early | 52 | 62 | 579; 711 |
+
+The first two rows run the same code and show the noise, so the narrower rules cost a refused call about a tenth more. Removal would cost it 5.6 times as much, and a proxy's limit would fall from 7 times its capacity to 1.2 times. So it stays.
 
 ## What remains
 

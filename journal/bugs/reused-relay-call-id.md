@@ -10,6 +10,13 @@ before the scope of the next session.
 
 **Test.** The recording `opensips-reused-relay-call-id`, and `test_split_relay_reuse.py`: pauses of 20 ms to 2 minutes, one or two tags, rejected calls, and sessions that are never deleted.
 
-A second tester found that a failed attempt's leg was removed before its session, which is fixed, and that a next call within 100 ms of a rejected one's start is still confused with it.
+A second tester found that a failed attempt's leg was removed before its session, and two more forms:
+
+| Form | Cause | Fix |
+|---|---|---|
+| The next call begins within 200 ms of a rejected one, which gets its relay control | The index and the relay allowed for two clocks, although the controller's links and sessions have one | They compare those times exactly, and divide the sessions halfway between |
+| A failover's offer on a session that is not deleted begins a call of its own | The index separated the session, and the controller had linked its leg already | The controller publishes a link for each new session |
+
+The tester's generator failed on 11 of 120 seeds before, and on none of 200 after, counting the seeds with `X-CID`. A relay whose clock is off by over half the interval between two such calls can still confuse them.
 
 **Cost.** A failover's second session has its own fragment.

@@ -170,14 +170,19 @@ Timestamp find_scope_end(const CallLeg& leg, const LegStart& next) {
 struct Boundary {
   Reuse reuse = Reuse::kSameCall;
   Timestamp time = 0;
+  Duration margin = kScopeMargin;  // The later scope begins this long before `time`.
 };
 
-// True if a controller has linked a session of the leg with `records` to a SIP leg in `range`.
-bool has_session_link(RecordSpan records, const TimeRange& range) {
-  return std::ranges::any_of(records, [&](const pb::Record* record) {
-    return record->has_link() && record->link().relation() == pb::LinkRecord::PARENT &&
-           record->link().evidence() == "relay_session" && range.contains(record->time());
-  });
+// Returns the latest time in `range` at which a controller linked a session of the leg with `records` to a
+// SIP leg, or 0.
+Timestamp find_session_link_time(RecordSpan records, const TimeRange& range) {
+  Timestamp time = 0;
+  for (const pb::Record* record : records) {
+    if (record->has_link() && record->link().relation() == pb::LinkRecord::PARENT &&
+        record->link().evidence() == "relay_session" && range.contains(record->time()))
+      time = std::max(time, record->time());
+  }
+  return time;
 }
 
 // `sessions` precede that in `record`. `records` are all those of the LegId.
@@ -190,9 +195,14 @@ Boundary find_session_boundary(const CallLeg& leg, const pb::Record& record, Rec
     session.previous_start = other->time();
     session.repeats_tag = session.tag_hash != 0 && other->expectation().first_tag_hash() == session.tag_hash;
   }
-  if (leg.states.empty() && session.previous_start != 0) {
-    session.follows_link = has_session_link(records, {leg.scope.start, session.time - kScopeMargin});
-    session.has_link = has_session_link(records, {session.time - kScopeMargin, session.time + kMaxOfferLead});
+  // The controller's sessions and links have one clock.
+  const bool is_of_controller = record.node() == record.expectation().expected_node();
+  const Timestamp earliest_time = session.time - (is_of_controller ? 0 : kScopeMargin);
+  const Timestamp link_time =
+      leg.states.empty() ? find_session_link_time(records, {leg.scope.start, earliest_time}) : 0;
+  if (link_time != 0 && (session.previous_start != 0 || is_of_controller)) {
+    session.follows_link = true;
+    session.has_link = find_session_link_time(records, {earliest_time, session.time + kMaxOfferLead}) != 0;
   }
   std::vector<Instance> instances;
   for (const pb::Record* state : leg.states) instances.push_back(read_instance(*state));
@@ -200,7 +210,8 @@ Boundary find_session_boundary(const CallLeg& leg, const pb::Record& record, Rec
                             return !state->leg_state().is_transit() && !state->leg_state().is_start_missed();
                           });
   const Reuse reuse = decide_reuse(instances, session);
-  if (reuse != Reuse::kSameCall || leg.states.empty()) return {reuse, record.time()};
+  if (reuse != Reuse::kSameCall || leg.states.empty())
+    return {reuse, record.time(), std::min(kScopeMargin, (record.time() - link_time) / 2)};
   // The call's SIP can also begin after its first session, which is then that of an earlier call.
   const pb::LegRecord& first = leg.states.front()->leg_state();
   const Timestamp start = first.start() - first.start_delay_milliseconds() * kMillisecond;
@@ -221,9 +232,9 @@ bool follows_shed_invite(const CallLeg& leg, const pb::Record& session, RecordSp
   });
 }
 
-// Ends the scope of `leg` before `start`, and returns the remainder with its states.
-CallLeg take_later_call(CallLeg& leg, Timestamp start) {
-  const Timestamp boundary = start - kScopeMargin;
+// Ends the scope of `leg` at `margin` before `start`, and returns the remainder with its states.
+CallLeg take_later_call(CallLeg& leg, Timestamp start, Duration margin) {
+  const Timestamp boundary = start - margin;
   CallLeg next{.id = leg.id, .start = start, .scope = {boundary, std::exchange(leg.scope.end, boundary)}};
   const auto first = std::ranges::find_if(
       leg.states, [&](const pb::Record* record) { return record->leg_state().start() >= boundary; });
@@ -361,7 +372,7 @@ void split_legs(RecordSpan records, const ReversedStarts& reversed_starts, const
       boundary = {Reuse::kOtherCall, *start};
     }
     if (boundary.reuse != Reuse::kSameCall) {
-      CallLeg next = take_later_call(*leg, boundary.time);
+      CallLeg next = take_later_call(*leg, boundary.time, boundary.margin);
       if (session.starts_session() || session.is_instance()) session_boundaries.insert(next.scope.start);
       if (leg->start >= next.scope.start) leg->start = std::max(leg->scope.start, records.front()->time());
       if (boundary.reuse == Reuse::kUndecided) mark_undecided(*leg, next);

@@ -2,6 +2,7 @@
 
 #include "records/conversions.h"
 #include "signaling/early_refusal.h"
+#include "signaling/leg_records.h"
 #include "signaling/previous_calls.h"
 #include "signaling/recording_selection.h"
 
@@ -222,6 +223,11 @@ void apply_peer_identity(TrackerState& state, Leg& leg, NodeId sender, const pb:
   if (item.has_ancestry()) update_ancestry(state, leg, ancestry, sender);
   if (item.has_refusal())
     shed_leg(state, leg, state.get_node_id(item.refusal().node()), item.refusal().reason(), sender);
+  // The sender has restarted before it logged its refusal, and this node has discarded packets since.
+  if (!item.has_refusal() && leg.admission == Admission::kShed && leg.refusing_node == sender) {
+    publish_earlier_refusal(state, leg, item.time() - item.call_age(), /*invite_time=*/0);
+    send_peer_item(state, sender, make_peer_item(state, leg));
+  }
   const bool has_selection = apply_peer_selection(state, leg, sender, item);
   const bool is_informed = has_selection && item.ancestry().depth() == leg.ancestry.depth &&
                            item.has_refusal() == (leg.admission == Admission::kShed);

@@ -18,6 +18,21 @@ constexpr Duration kLateChildLifetime = kDay;
 
 uint64_t make_peer_refusal_key(const LegId& id) { return ~id.tag_hash; }
 
+// Equal for the retries of a call, and for a redial with its identifiers.
+uint64_t make_call_key(const TrackerState& state, const Leg& leg) {
+  return state.make_key(leg.id.tag_hash, make_numbers_key(state, leg));
+}
+
+uint64_t make_bye_key(uint64_t call_id_hash) { return ~call_id_hash; }
+
+uint64_t make_skipped_offer_key(const LegId& id) { return ~id.tag_hash; }
+
+// True if the INVITE of `leg` is a retry or a further hop of a refused call.
+bool is_in_refused_setup(const TrackerState& state, const Leg& leg) {
+  const RecentKeys& keys = state.refused.setup_keys;
+  return keys.contains(make_call_key(state, leg)) && !keys.contains(make_bye_key(leg.id.call_id_hash));
+}
+
 bool has_leg(const TrackerState& state, uint64_t call_id_hash) {
   return state.legs.get_alias_index().count_legs(call_id_hash) != 0;
 }
@@ -69,17 +84,24 @@ std::vector<uint64_t> list_named_call_ids(const TrackerState& state, const LegId
 }
 
 // `leg` is a stand-in for the leg of the INVITE in `event`, which this node sends.
-bool is_child_of_refused_call(const TrackerState& state, const Leg& leg, const SipEvent& event,
+bool may_have_admitted_parent(const TrackerState& state, const Leg& leg, const SipEvent& event,
                               const InviteKeys& keys) {
-  // The HEP copy of an admitted parent can follow its child.
-  if (!state.refused.may_have_children(state.now) || !state.hep_coverage.empty() ||
-      !keys.replaced_dialog.empty())
-    return false;
   const ParentChoice choice = choose_parent(state, leg, keys.parent_keys, event);
   const auto has_numbers = [&](const Leg* other) { return has_same_numbers(leg, *other); };
-  return !choice.parent &&
-         (choice.related.empty() || (state.refused.setup_keys.contains(make_numbers_key(state, leg)) &&
-                                     std::ranges::none_of(choice.related, has_numbers)));
+  return choice.parent || !choice.unexamined_legs.empty() ||
+         (!choice.related.empty() && (!state.refused.setup_keys.contains(make_numbers_key(state, leg)) ||
+                                      std::ranges::any_of(choice.related, has_numbers)));
+}
+
+// True if `keys` would have linked `leg` to a refused INVITE.
+bool has_value_of_refused_call(const TrackerState& state, const Leg& leg, const InviteKeys& keys) {
+  const RecentKeys& setup_keys = state.refused.setup_keys;
+  // The HEP copy of an admitted parent can follow its child.
+  if (!state.hep_coverage.empty() || !keys.replaced_dialog.empty()) return false;
+  const bool has_numbers = setup_keys.contains(make_numbers_key(state, leg));
+  return std::ranges::any_of(keys.parent_keys, [&](const LinkKey& key) {
+    return (has_numbers || key.is_unique) && setup_keys.contains(key.key);
+  });
 }
 
 // Returns false if the leg of `message`, an initial INVITE, must be created.
@@ -89,9 +111,10 @@ bool refuse_invite(TrackerState& state, const SipMessage& message, const Transpo
   const Hop hop = state.resolve_hop(transport.source, transport.destination, transport.direction);
   if (hop.is_tapped) return false;
   const bool is_known = refused.call_ids.contains(skipped.leg.call_id_hash);
-  // Only a received INVITE after the setup can be the next call with the Call-ID.
-  if (is_known && hop.is_sent_locally()) return true;
-  const bool is_repeated = is_known && refused.setup_keys.contains(skipped.leg.tag_hash);
+  // No leg has the Call-ID, so this node has skipped the INVITE that it forwards.
+  if (is_known && hop.is_sent_locally() && refused.setup_keys.contains(skipped.leg.tag_hash) &&
+      refused.setup_keys.contains(state.make_key(LinkRule::kCallId, message.call_id)))
+    return true;
 
   const SipEvent event{message, hop, parse_sdp(find_sdp_body(message), /*keeps_rtp_maps=*/false)};
   InviteKeys keys = extract_invite_keys(state, event);
@@ -102,8 +125,16 @@ bool refuse_invite(TrackerState& state, const SipMessage& message, const Transpo
   const bool has_refused_parent = !named.empty() && std::ranges::all_of(named, [&](uint64_t hash) {
     return is_refused_call_id(state, hash);
   });
+  const uint64_t call_key = make_call_key(state, leg);
+  const uint64_t transaction_key = state.make_key(call_key, message.branch, message.sequence_number);
+  bool is_repeated =
+      is_known && (is_in_refused_setup(state, leg) || refused.setup_keys.contains(transaction_key));
   if (hop.is_sent_locally()) {
-    if (!has_refused_parent && !is_child_of_refused_call(state, leg, event, keys)) return false;
+    // A further attempt of a proxy can follow the setup keys.
+    is_repeated |= is_known && !message.second_via.empty();
+    if (!has_refused_parent && ((!is_repeated && !has_value_of_refused_call(state, leg, keys)) ||
+                                may_have_admitted_parent(state, leg, event, keys)))
+      return false;
   } else if (!is_repeated && !has_refused_parent &&
              !refused.setup_keys.contains(make_peer_refusal_key(leg.id))) {
     if (!refused.is_enabled) return false;
@@ -122,16 +153,18 @@ bool refuse_invite(TrackerState& state, const SipMessage& message, const Transpo
     skipped.setup_keys.push_back(make_numbers_key(state, leg));
   }
   if (is_repeated) return true;
+  skipped.setup_keys.insert(skipped.setup_keys.end(), {call_key, transaction_key});
   skipped.call_id = message.call_id.substr(0, kMaxCallIdSize);
   skipped.from_number = std::move(leg.from_number);
   skipped.to_number = std::move(leg.to_number);
   return true;
 }
 
-// Sets only the Call-ID, the body and their sizes, in a third of the time that parse_sip_message takes.
-// `text` starts with a SIP message.
+// Sets only the Call-ID, the body, their sizes and the method of a BYE, in a third of the time that
+// parse_sip_message takes. `text` starts with a SIP message.
 SipMessage scan_sip_message(std::string_view text) {
   SipMessage message;
+  if (text.starts_with("BYE ")) message.method = SipMethod::kBye;
   std::string_view remaining = text;
   text::take_until(remaining, '\n');
   while (remaining.size() > 2 && remaining[0] != '\r' && remaining[0] != '\n') {
@@ -177,8 +210,12 @@ std::optional<SkippedMessage> examine_sip_message(TrackerState& state, const Sip
   const uint64_t call_id_hash = hash_call_id(message.call_id, state.options.hash_key);
   if (has_leg(state, call_id_hash)) return std::nullopt;
   SkippedMessage skipped = start_skipped_message(state, transport, !message.body.empty());
-  if (!message.is_initial_invite() || message.header_size == 0 || lacks_dialog_identifiers(message))
-    return state.refused.call_ids.contains(call_id_hash) ? std::optional(std::move(skipped)) : std::nullopt;
+  if (!message.is_initial_invite() || message.header_size == 0 || lacks_dialog_identifiers(message)) {
+    if (!state.refused.call_ids.contains(call_id_hash)) return std::nullopt;
+    if (message.method == SipMethod::kBye && !state.refused.setup_keys.contains(make_bye_key(call_id_hash)))
+      skipped.setup_keys = {make_bye_key(call_id_hash)};
+    return skipped;
+  }
   skipped.leg = state.make_id(message.call_id, message.from_tag);
   if (!refuse_invite(state, message, transport, skipped)) return std::nullopt;
   add_neighbors(state, transport, skipped);
@@ -204,11 +241,12 @@ std::optional<SkippedMessage> examine_control_message(const TrackerState& state,
   // The first offer is the callee's if the INVITE has no SDP.
   for (const std::string* tag : {&command->from_tag, &command->to_tag}) {
     skipped.leg = state.make_id(command->call_id, *tag);
-    if (!refused.setup_keys.contains(skipped.leg.tag_hash)) continue;
-    add_neighbors(state, transport, skipped);
-    break;
+    if (!refused.call_ids.contains(skipped.leg.tag_hash)) continue;
+    if (refused.setup_keys.contains(skipped.leg.tag_hash)) add_neighbors(state, transport, skipped);
+    return skipped;
   }
-  return skipped;
+  // With another tag, it can precede the INVITE of an admitted call's leg.
+  return std::nullopt;
 }
 
 std::optional<SkippedMessage> examine_datagram(TrackerState& state, const TransportMessage& datagram) {
@@ -232,6 +270,7 @@ void apply_skipped_message(TrackerState& state, const SkippedMessage& message) {
   }
   if (!message.call_id.empty()) {
     refused.call_ids.add_key(message.leg.call_id_hash, state.now);
+    refused.call_ids.add_key(message.leg.tag_hash, state.now);
     refused.setup_keys.add_key(message.leg.tag_hash, state.now);
     pb::ShedRecord& shed = *state.add_record(message.leg, state.now).mutable_shed();
     shed.set_call_id(escape_invalid_utf8(message.call_id));
@@ -242,8 +281,10 @@ void apply_skipped_message(TrackerState& state, const SkippedMessage& message) {
     shed.set_invite_time(state.now);
   }
   for (const uint64_t key : message.setup_keys) refused.setup_keys.add_key(key, state.now);
-  if (!message.setup_keys.empty()) refused.last_refusal_time = state.now;
   if (message.cookie_key != 0) refused.cookies.add_key(message.cookie_key, state.now);
+  if (message.leg != LegId{} && message.cookie_key != 0)
+    refused.cookies.add_key(make_skipped_offer_key(message.leg), state.now);
+  if (message.leg != LegId{} && !message.setup_keys.empty()) refused.last_refusal_time = state.now;
   for (const std::string& node : message.neighbors) send_refusal(state, node, message.leg, state.now);
   if (message.extends_omission) {
     refused.omission_end = state.now + kOmissionStep;
@@ -283,10 +324,18 @@ bool may_continue_refused_call(const TrackerState& state, const Leg& leg) {
   const RefusedCalls& refused = state.refused;
   if (refused.setup_keys.contains(make_peer_refusal_key(leg.id))) return true;
   if (refused.call_ids.contains(leg.id.call_id_hash) &&
-      (leg.is_start_missed || refused.setup_keys.contains(leg.id.tag_hash)))
+      (leg.is_start_missed || is_in_refused_setup(state, leg)))
     return true;
+  // If later evidence links the leg to an admitted call, that call is shed too.
   return refused.may_have_children(state.now) && leg.is_originated && leg.is_refusable &&
-         leg.ancestry.depth == 0 && leg.parent_candidates.legs.empty();
+         leg.ancestry.depth == 0 && leg.parent_candidates.legs.empty() &&
+         (refused.is_enabled || refused.setup_keys.contains(make_numbers_key(state, leg)));
+}
+
+void report_skipped_offer(TrackerState& state, const Leg& leg) {
+  if (!state.refused.cookies.contains(make_skipped_offer_key(leg.id))) return;
+  publish_gap(state, leg, {state.now - kRelayReplyWindow, state.now + 1}, "ambiguous",
+              "a relay command with the leg's Call-ID and tag was taken for that of a shed call");
 }
 
 bool has_refused_rival(const TrackerState& state, const Leg& child, const Leg& parent, const LinkKey& key) {

@@ -26,6 +26,8 @@ bool is_refused_call_id(const TrackerState& state, uint64_t call_id_hash);
 bool consume_refused_item(TrackerState& state, const std::string& sender, const pb::SignalingItem& item);
 // True if `leg` may be a part of a refused call, and no leg of this node claims it.
 bool may_continue_refused_call(const TrackerState& state, const Leg& leg);
+// Gives `leg`, whose first INVITE this node sends, a gap if the node has skipped an offer with its id.
+void report_skipped_offer(TrackerState& state, const Leg& leg);
 // True if a refused call that has the link key `key` too fits `child` as well as `parent` does.
 bool has_refused_rival(const TrackerState& state, const Leg& child, const Leg& parent, const LinkKey& key);
 

@@ -124,7 +124,8 @@ struct OpenGap {
     kEncryptedSession,
     kMissingMessage,
     kUnannouncedPort,
-    kLateCopy
+    kLateCopy,
+    kUnlinkedChild
   };
 
   Kind kind = Kind::kLimitExceeded;
@@ -132,11 +133,11 @@ struct OpenGap {
   NodeId node = kThisNode;  // The node that lacks packets.
   uint64_t key = 0;         // Its GapRecord.key, while it is published and can be withdrawn.
 
-  // True if a late message or HEP copy can yet show the messages that it stands for.
+  // True if a late message or HEP copy can yet show the messages or the link that it stands for.
   bool can_be_disproved() const {
     using enum Kind;
     return kind == kEncryptedIncomingHop || kind == kEncryptedOutgoingHop || kind == kMissingCopy ||
-           kind == kMissingMessage || kind == kEncryptedSession;
+           kind == kMissingMessage || kind == kEncryptedSession || kind == kUnlinkedChild;
   }
   void serialize(auto& archive) { archive(kind, start, node, key); }
 };

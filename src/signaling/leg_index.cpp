@@ -8,6 +8,18 @@ bool LegIndex::has_key(const Leg& leg, uint64_t key) const {
   return std::ranges::count(leg.*keys_, key) != 0;
 }
 
+bool LegIndex::has_entry(uint64_t key, const LegId& id) const {
+  const auto shared = shared_keys_.find(key);
+  return shared == shared_keys_.end() ? find_only_leg(key) == id : shared->second.contains(id);
+}
+
+std::vector<LegId> LegIndex::list_all_leg_ids(uint64_t key) const {
+  if (const auto unique = unique_keys_.find(key); unique != unique_keys_.end()) return {unique->second};
+  const auto shared = shared_keys_.find(key);
+  return shared == shared_keys_.end() ? std::vector<LegId>()
+                                      : std::vector<LegId>(shared->second.begin(), shared->second.end());
+}
+
 size_t LegIndex::count_legs(uint64_t key) const {
   const auto shared = shared_keys_.find(key);
   return shared == shared_keys_.end() ? unique_keys_.count(key) : shared->second.size();

@@ -21,10 +21,13 @@ class LegIndex {
       : table_(table), keys_(keys), max_key_count_(max_key_count) {}
 
   bool has_key(const Leg& leg, uint64_t key) const;
+  bool has_entry(uint64_t key, const LegId& id) const;
   size_t count_legs(uint64_t key) const;
   // Both are in order of id, and empty beyond kMaxLegsPerKey.
   absl::InlinedVector<LegId, 4> find_leg_ids(uint64_t key) const;
   std::vector<Leg*> find_legs(uint64_t key) const;
+  // In no order, and without a limit.
+  std::vector<LegId> list_all_leg_ids(uint64_t key) const;
   // Returns a default id unless `key` has had exactly one leg.
   LegId find_only_leg(uint64_t key) const {
     const auto entry = unique_keys_.find(key);

@@ -207,6 +207,11 @@ GapDescription describe_gap(OpenGap::Kind kind) {
               "a media section uses TLS, SCTP, or a protocol over TCP other than RTP, MRCPv2 and MSRP"};
     case OpenGap::Kind::kTurn:
       return {GapReason::kUndecodedTraffic, "media of the call may be between a TURN client and its server"};
+    case OpenGap::Kind::kUnlinkedChild:
+      return {GapReason::kAmbiguous,
+              "a leg is not linked, and this call is one of many that can be its parent: have the B2BUA send "
+              "X-CID, or name a unique header in the option link-header",
+              true};
     case OpenGap::Kind::kChildShed:
       return {GapReason::kShed, "a leg that joined the established call was shed", true};
   }
@@ -230,6 +235,8 @@ bool is_disproved(const TrackerState& state, const Leg& leg, OpenGap::Kind kind)
   const auto is_outgoing_leg = [](const Leg* child) {
     return !child || child->has_sip || child->relay_sdp_time == 0;
   };
+  if (kind == OpenGap::Kind::kUnlinkedChild)
+    return has_child([](const Leg* child) { return !child || child->has_sip; });
   if (kind == OpenGap::Kind::kEncryptedIncomingHop)
     return std::ranges::count(leg.get_attempts(), kThisNode, &Attempt::destination_host) != 0 ||
            !leg.parents.empty() || has_child(is_incoming_leg);
@@ -274,15 +281,8 @@ void publish_leg(TrackerState& state, Leg& leg) {
   const Timestamp time = std::exchange(leg.unpublished_change_time, 0);
   if (time == 0) return;
   if (leg.admission == Admission::kShed) {
-    // The first node of a leg knows its numbers, and the refusing node depends on no other.
-    // A node that links legs passes a refusal between them, and the first node may never get it.
-    const bool is_linked = !leg.parents.empty() || !leg.children.empty();
-    // The directory must name the last node too, to which a returned leg can lead.
-    const auto leaves_cluster = [&](const Attempt& attempt) {
-      return !state.topology->find_owner(attempt.destination.address, attempt.start);
-    };
-    if (leg.is_entry || leg.refusing_node == kThisNode || is_linked ||
-        (uses_directory(state) && std::ranges::any_of(leg.get_attempts(), leaves_cluster)))
+    // A refusal is sent before it is logged, so its node can restart without it, and admit the call.
+    if (leg.has_sip || leg.refusing_node == kThisNode || !leg.parents.empty() || !leg.children.empty())
       publish_refusal(state, leg, std::max(time, leg.call_start));
     return;
   }

@@ -17,6 +17,13 @@ constexpr std::string_view kUnprovedParentMessage =
 constexpr std::string_view kUndeclaredParentMessage =
     "the leg has no parent, although the option link-header states that the legs of a call share a header";
 
+constexpr std::string_view kRefusedParentMessage =
+    "the leg has no parent, and may continue a call that this node has shed";
+
+// The link keys of the legs that report_unexamined_parents has handled, and of those that got a gap.
+constexpr uint64_t kReportedLegKey = kParentlessKey + 1;
+constexpr uint64_t kPossibleParentKey = kParentlessKey + 2;
+
 uint64_t make_candidate_gap_key(const TrackerState& state, const Leg& child) {
   return state.make_key(state.options.node, child.id, child.start);
 }
@@ -96,6 +103,23 @@ void defer_link(TrackerState& state, Leg& leg, const LinkKey& key, const std::ve
   publish_own_gap(state, leg, std::min(leg.start, call_start), kUnprovedParentMessage);
 }
 
+void report_unexamined_parents(TrackerState& state, Leg& child, std::vector<LegId> ids) {
+  LegIndex& index = state.legs.get_link_index();
+  const auto new_ids =
+      std::ranges::partition(ids, [&](const LegId& id) { return index.has_entry(kReportedLegKey, id); });
+  std::ranges::sort(new_ids);
+  for (const LegId& id : new_ids) {
+    Leg& leg = *state.legs.find_leg(id);
+    index.add_key(leg, kReportedLegKey);
+    if (!leg.has_sip || leg.is_originated || (leg.is_transit && leg.children.empty())) continue;
+    index.add_key(leg, kPossibleParentKey);
+    state.open_gap(leg, OpenGap::Kind::kUnlinkedChild, child.start - child.start_delay);
+  }
+  const auto is_possible_parent = [&](const LegId& id) { return index.has_entry(kPossibleParentKey, id); };
+  if (!child.has_link_gap && std::ranges::any_of(ids, is_possible_parent))
+    publish_own_gap(state, child, child.start, kUnprovedParentMessage);
+}
+
 void withdraw_candidate_gaps(TrackerState& state, Leg& child) {
   const std::vector<LegId> ids = std::exchange(child.parent_candidates, {}).legs;
   const uint64_t key = make_candidate_gap_key(state, child);
@@ -138,6 +162,8 @@ void report_parentless_leg(TrackerState& state, Leg& leg, const Hop& hop) {
       (!hop.is_tapped ||
        state.legs.get_link_index().count_legs(make_receiver_key(state, hop.source.host)) != 0))
     publish_own_gap(state, leg, leg.start, kUndeclaredParentMessage);
+  if (!leg.has_link_gap && state.refused.may_have_children(state.now))
+    publish_own_gap(state, leg, leg.start - kMaxRingingTime, kRefusedParentMessage);
 }
 
 void add_possible_parent(TrackerState& state, Leg& leg, const Hop& hop) {

@@ -23,5 +23,8 @@ void add_possible_parent(TrackerState& state, Leg& leg, const Hop& hop);
 void set_link_doubts(const TrackerState& state, const Leg& leg, pb::LegRecord& record);
 // Logs a warning if `leg`, which has ended, keeps its gap.
 void warn_about_link_gap(TrackerState& state, Leg& leg);
+// Gives gaps to `child`, and to those of ParentChoice::unexamined_legs that can be its parent and never get a
+// child.
+void report_unexamined_parents(TrackerState& state, Leg& child, std::vector<LegId> ids);
 
 }  // namespace callcap::signaling

@@ -50,6 +50,7 @@ class KeyExtractor {
     while (const std::optional<SipHeader> header = take_sip_header(headers)) {
       if (keys_.parent_keys.size() < kMaxKeyCount) add_header(*header);
     }
+    if (keys_.is_recording_session) add_recorded_call_id();
     std::ranges::sort(keys_.parent_keys);
     return std::move(keys_);
   }
@@ -122,6 +123,20 @@ class KeyExtractor {
     const bool is_sufficient =
         event_.hop.is_tapped || !state_.topology->get_history(media->rtp.address).empty();
     add_carried_value(kMediaAddress, media->rtp, is_sufficient ? "" : event_.description.origin);
+  }
+
+  // OpenSIPS puts the Call-ID of the one call that it records in this element of the metadata (RFC 7865).
+  void add_recorded_call_id() {
+    constexpr std::string_view kStartTag = "<sipSessionID>";
+    const std::string_view body = event_.message.body;
+    const size_t index = body.find(kStartTag);
+    if (index == std::string_view::npos || index != body.rfind(kStartTag)) return;
+    std::string_view content = body.substr(index + kStartTag.size());
+    const std::string_view call_id = text::trim_space(text::take_until(content, '<'));
+    keys_.parent_keys.push_back({.rule = kParentHeader,
+                                 .key = state_.make_key(kCallId, call_id),
+                                 .call_id_hash = hash_call_id(call_id, state_.options.hash_key)});
+    describe_value(keys_.parent_keys.back(), call_id, /*is_declared=*/false);
   }
 
   bool is_parent_header(const SipHeader& header) const {

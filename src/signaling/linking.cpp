@@ -4,6 +4,7 @@
 #include "records/conversions.h"
 #include "records/links.h"
 #include "signaling/call_identity.h"
+#include "signaling/early_refusal.h"
 #include "signaling/late_reuse.h"
 #include "signaling/leg_lifetime.h"
 #include "signaling/leg_records.h"
@@ -77,8 +78,9 @@ void link_sent_leg(TrackerState& state, Leg& leg, const SipEvent& event, const I
     }
     return link_to_parent(state, leg, *choice.parent, choice.key);
   }
-  if (!choice.related.empty() && leg.parents.empty() && !find_named_dialog(state, keys.replaced_dialog))
-    defer_link(state, leg, choice.key, choice.related);
+  if (!leg.parents.empty() || find_named_dialog(state, keys.replaced_dialog)) return;
+  if (!choice.related.empty()) defer_link(state, leg, choice.key, choice.related);
+  report_unexamined_parents(state, leg, choice.unexamined_legs);
 }
 
 // The HEP copy of a received INVITE, which is in `event`, can follow the INVITEs that it caused.
@@ -240,7 +242,10 @@ void link_new_leg(TrackerState& state, Leg& leg, const SipEvent& event, const In
       state.link_history.add_use(key.key,
                                  {leg.id, state.now, state.make_key(get_number_suffix(leg.from_number))});
   }
-  if (event.hop.is_sent_locally()) link_sent_leg(state, leg, event, keys);
+  if (event.hop.is_sent_locally()) {
+    link_sent_leg(state, leg, event, keys);
+    report_skipped_offer(state, leg);
+  }
   link_retry(state, leg, event);
   const Timestamp send_time = event.hop.send_time.get_nominal_time();
   if (Leg* replaced = find_named_dialog(state, keys.replaced_dialog, send_time)) {
@@ -325,6 +330,14 @@ void await_session_invite(TrackerState& state, Leg& leg, const Leg& session, boo
     await_late_parent(state, leg, {.parent_keys = {key}});
 }
 
+// The index takes the offer of a failover for another session, unless that has a link of its own.
+void link_session(TrackerState& state, Leg& session, Leg& leg) {
+  if (session.parents.empty()) return link_legs(state, session, leg, get_rule_name(kRelaySession));
+  if (session.ancestry.root == leg.ancestry.root && leg.start == state.now &&
+      session.session_start > session.ancestry.link_time)
+    publish_link(state, session, leg, pb::LinkRecord::PARENT, get_rule_name(kRelaySession));
+}
+
 // Adopts a control session that does not use the Call-ID, such as one of MGCP.
 void link_control_sessions(TrackerState& state, Leg& leg, const SipEvent& event) {
   // The addresses in a late copy are from the leg's own session, and another call may have them by now.
@@ -335,7 +348,7 @@ void link_control_sessions(TrackerState& state, Leg& leg, const SipEvent& event)
     for (Leg* session : state.legs.get_link_index().find_legs(key)) {
       const bool is_current = holds_relay_addresses(state, *session) &&
                               session->last_signaling_time + kRelayReplyWindow > leg.start;
-      if (!session->has_sip && is_current) link_legs(state, *session, leg, get_rule_name(kRelaySession));
+      if (!session->has_sip && is_current) link_session(state, *session, leg);
       if (!session->has_sip && event.message.is_initial_invite())
         await_session_invite(state, leg, *session, is_current);
     }

@@ -39,11 +39,7 @@ void add_media_partners(Leg& first, Leg& second) {
 }
 
 // True if one of the legs can be that of a dialer's operator, which stays for further calls.
-bool may_be_operators_leg(const Leg& parent, const Leg& child) {
-  const bool is_established =
-      parent.get_answer_time() != 0 && parent.get_answer_time() < child.start - child.start_delay;
-  return !is_incoming_parent(parent, child) || (is_established && !is_caller_of(parent, child));
-}
+bool may_be_operators_leg(const Leg& parent, const Leg& child) { return !is_caller_of(parent, child); }
 
 // The host that began `child` connects its media to that of `parent`.
 void link_bridged_legs(TrackerState& state, Leg& parent, Leg& child, LinkRule rule, linking::Basis basis) {

@@ -165,7 +165,29 @@ linking::Candidate describe_candidate(const TrackerState& state, const Leg& chil
 struct Matches {
   linking::LinkEvidence evidence;
   std::vector<std::pair<Leg*, LinkKey>> sources;  // One for each candidate of `evidence`.
+  // If false, a key that more than LegIndex::kMaxLegsPerKey legs have finds none of them.
+  bool scans_crowded_keys = false;
+  bool has_crowded_key = false;
+  std::vector<LegId> unexamined_legs;  // As in ParentChoice.
 };
+
+// Returns the latest of `ids` that are in progress, and adds the earlier ones to `matches`.
+std::vector<Leg*> select_latest_legs(const TrackerState& state, const std::vector<LegId>& ids,
+                                     Matches& matches) {
+  std::vector<std::pair<Timestamp, LegId>> starts;
+  for (const LegId& id : ids) {
+    const LegOutline outline = *state.legs.find_outline(id);
+    if (outline.is_active) starts.emplace_back(outline.start, id);
+  }
+  const auto latest_end = starts.begin() + std::min(starts.size(), LegIndex::kMaxLegsPerKey);
+  std::ranges::partial_sort(starts, latest_end, std::greater());
+  std::vector<Leg*> legs;
+  for (auto entry = starts.begin(); entry != latest_end; ++entry)
+    legs.push_back(state.legs.find_leg(entry->second));
+  for (auto entry = latest_end; entry != starts.end(); ++entry)
+    matches.unexamined_legs.push_back(entry->second);
+  return legs;
+}
 
 // Finds the candidates of one key.
 class ParentSearch {
@@ -181,9 +203,11 @@ class ParentSearch {
       candidate.rank = rank;
       return matches.evidence.candidates.emplace_back(candidate).facts;
     };
-    const std::vector<Leg*> legs = list_candidates();
+    const size_t unexamined_count = matches.unexamined_legs.size();
+    const std::vector<Leg*> legs = list_candidates(matches);
     for (Leg* leg : legs) {
-      linking::CandidateFacts& facts = add_candidate(leg);
+      linking::CandidateFacts& facts =
+          add_candidate(leg, /*is_time_uncertain=*/matches.unexamined_legs.size() != unexamined_count);
       if (!is_corroborated(*leg)) facts.plausibility = linking::Plausibility::kImplausible;
       // Two outside peers may send the same constant to two hosts, which looks like a B2BUA with two
       // addresses.
@@ -203,9 +227,19 @@ class ParentSearch {
   }
 
  private:
-  std::vector<Leg*> list_candidates() const {
-    if (key_.rule == kNumber) return list_legs_with_numbers();
+  bool is_crowded(uint64_t key) const {
+    return state_.legs.get_link_index().count_legs(key) > LegIndex::kMaxLegsPerKey;
+  }
+
+  std::vector<Leg*> list_candidates(Matches& matches) const {
+    if (key_.rule == kNumber) return list_legs_with_numbers(matches);
     std::vector<Leg*> legs = state_.legs.get_link_index().find_legs(key_.key);
+    // Any other value that so many legs have is a constant.
+    if (legs.empty() && names_call_id(key_.rule) && !key_.is_placeholder && is_crowded(key_.key)) {
+      matches.has_crowded_key = true;
+      if (matches.scans_crowded_keys)
+        legs = select_latest_legs(state_, state_.legs.get_link_index().list_all_leg_ids(key_.key), matches);
+    }
     std::erase_if(legs, [&](const Leg* leg) { return !leg->is_active() || !may_be_parent(*leg); });
     if (legs.empty() && hop_.send_time.get_nominal_delay() != 0) legs = list_ended_candidates();
     if (legs.empty() && is_from_tag(key_.rule)) return list_answered_legs();
@@ -215,17 +249,34 @@ class ParentSearch {
 
   // Returns the calls that the sender of the child has received with its numbers. Unrelated calls of a
   // gateway often share a caller, so one number counts only on a known B2BUA, and only if no call has both.
-  std::vector<Leg*> list_legs_with_numbers() const {
+  std::vector<Leg*> list_legs_with_numbers(Matches& matches) const {
+    const LegIndex& index = state_.legs.get_link_index();
+    const auto keys = make_number_keys(state_, child_, hop_.source.host);
     std::vector<Leg*> legs;
-    for (const uint64_t key : make_number_keys(state_, child_, hop_.source.host)) {
-      for (Leg* leg : state_.legs.get_link_index().find_legs(key)) {
+    const auto add_legs = [&](const std::vector<Leg*>& found) {
+      for (Leg* leg : found) {
         if (leg != &child_ && may_lack_child(*leg) && std::ranges::count(legs, leg) == 0) legs.push_back(leg);
       }
+    };
+    for (const uint64_t key : keys) add_legs(index.find_legs(key));
+    const size_t crowded_count =
+        std::ranges::count_if(keys, [this](uint64_t key) { return is_crowded(key); });
+    matches.has_crowded_key |= crowded_count != 0;
+    const size_t unexamined_count = matches.unexamined_legs.size();
+    if (matches.scans_crowded_keys && crowded_count != 0 && crowded_count == keys.size()) {
+      std::vector<LegId> ids = index.list_all_leg_ids(keys.front());
+      std::erase_if(ids, [&](const LegId& id) { return !index.has_entry(keys.back(), id); });
+      add_legs(select_latest_legs(state_, ids, matches));
     }
     const auto has_both_numbers = [&](const Leg* leg) { return has_same_numbers(child_, *leg); };
     const bool is_b2bua = state_.link_history.is_unlinking_host(hop_.source.host) ||
                           !state_.options.linking.link_headers.empty();
-    const bool requires_both = !is_b2bua || std::ranges::any_of(legs, has_both_numbers);
+    const bool requires_both = !is_b2bua || std::ranges::any_of(legs, has_both_numbers) ||
+                               matches.unexamined_legs.size() != unexamined_count;
+    for (const uint64_t key : keys) {
+      if (!requires_both && matches.scans_crowded_keys && is_crowded(key))
+        add_legs(select_latest_legs(state_, index.list_all_leg_ids(key), matches));
+    }
     std::erase_if(legs, [&](const Leg* leg) {
       return requires_both ? !has_both_numbers(leg) : !has_common_number(child_, *leg);
     });
@@ -412,14 +463,22 @@ class ParentSearch {
 ParentChoice choose_parent(const TrackerState& state, const Leg& child, std::span<const LinkKey> keys,
                            const SipEvent& event) {
   Matches matches;
-  for (uint32_t rank = 0; rank < keys.size(); ++rank)
-    ParentSearch(state, child, keys[rank], event).add_matches(rank, matches);
-  const linking::Decision decision = linking::decide_parent(matches.evidence);
+  const auto search_keys = [&] {
+    for (uint32_t rank = 0; rank < keys.size(); ++rank)
+      ParentSearch(state, child, keys[rank], event).add_matches(rank, matches);
+    return linking::decide_parent(matches.evidence);
+  };
+  linking::Decision decision = search_keys();
+  // A scan takes time in proportion to the legs with the key.
+  if (!decision.parent && matches.has_crowded_key) {
+    matches = {.scans_crowded_keys = true};
+    decision = search_keys();
+  }
   if (decision.parent) {
     const auto& [parent, key] = matches.sources[decision.parent->get_index()];
     return {.parent = parent, .key = key};
   }
-  ParentChoice choice;
+  ParentChoice choice{.unexamined_legs = std::move(matches.unexamined_legs)};
   for (const uint32_t index : decision.related_indexes) {
     const auto& [leg, key] = matches.sources[index];
     if (choice.related.empty()) choice.key = key;

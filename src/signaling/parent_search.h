@@ -11,6 +11,8 @@ struct ParentChoice {
   Leg* parent = nullptr;
   std::vector<Leg*> related;  // The child may continue one of these.
   LinkKey key;                // It matched `parent`, or the first of `related`.
+  // Without a parent: the legs in progress that share a key with too many later ones. In no order.
+  std::vector<LegId> unexamined_legs;
 };
 
 // `keys` are from the INVITE in `event`, in order of precedence.

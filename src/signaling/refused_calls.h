@@ -28,8 +28,9 @@ struct RefusedCalls {
 
   size_t max_size;
   bool is_enabled = false;                                 // If false, every new call gets a leg.
-  RecentKeys call_ids{kAnsweredLegTimeout, max_size / 2};  // By LegId::call_id_hash.
-  // The LegId::tag_hash, the numbers key and the InviteKeys::own_keys of each INVITE.
+  RecentKeys call_ids{kAnsweredLegTimeout, max_size / 2};  // Both hashes of each LegId.
+  // The LegId::tag_hash, the InviteKeys::own_keys, the numbers and the transaction of each INVITE, and each
+  // BYE.
   RecentKeys setup_keys{kRetransmissionWindow, max_size / 8 * 3};
   RecentKeys cookies{10 * kSecond, max_size / 8};
   Timestamp last_refusal_time = 0;

@@ -59,6 +59,26 @@ void link_connected_legs(TrackerState& state, const Leg& first, const Leg& secon
   for (Leg* leg : {child, parent}) commit_leg(state, *leg);
 }
 
+// OpenSIPS deletes a failed branch by "<Call-ID>-<branch index>", which names no session. Such a command is a
+// packet of the call without an effect.
+void resolve_branch_call_id(const TrackerState& state, RelayMessage& command) {
+  const size_t index = command.call_id.find_last_not_of("0123456789");
+  if (command.operation != RelayOperation::kDelete || index == std::string::npos ||
+      index + 1 == command.call_id.size() || command.call_id[index] != '-')
+    return;
+  const auto find_legs = [&](std::string_view call_id) {
+    return state.legs.get_alias_index().find_legs(hash_call_id(call_id, state.options.hash_key));
+  };
+  std::string call_id = command.call_id.substr(0, index);
+  const std::vector<Leg*> legs = find_legs(call_id);
+  // A loss can hide the start of a session that has the whole Call-ID.
+  if (legs.size() != 1 || !legs[0]->has_relay_session || legs[0]->get_answer_time() != 0 ||
+      !find_legs(command.call_id).empty() ||
+      state.now < std::max(state.signaling_loss_end, state.options.state_start) + kTransactionTimeout)
+    return;
+  command = {.command = command.command, .call_id = std::move(call_id)};
+}
+
 }  // namespace
 
 std::optional<MessageOwner> RelayHandler::handle_datagram(const ControlDatagram& datagram, const Hop& hop) {
@@ -66,6 +86,7 @@ std::optional<MessageOwner> RelayHandler::handle_datagram(const ControlDatagram&
   const bool is_rtpproxy = !message;
   if (is_rtpproxy) message = parse_rtpproxy_command(datagram.body);
 
+  if (message && is_rtpproxy) resolve_branch_call_id(state_, *message);
   if (message && !message->command.empty()) return handle_command(datagram, *message, hop, is_rtpproxy);
 
   const uint64_t key = find_transaction_key(datagram.cookie, hop);
@@ -224,7 +245,9 @@ std::vector<Leg*> RelayHandler::find_legs_by_alias(const RelayMessage& command, 
   }
   // An unknown tag may be of another call with the Call-ID. A controller in the fabric can tell from its SIP.
   const bool has_unknown_tag = !command.from_tag.empty();
-  if (has_unknown_tag && (is_offer || is_from_fabric)) return {};
+  // A subscription to all parties needs no valid tag.
+  if (has_unknown_tag && (is_offer || (is_from_fabric && command.operation != RelayOperation::kSubscribe)))
+    return {};
   const uint64_t call_id_hash = hash_call_id(command.call_id, state_.options.hash_key);
   std::vector<Leg*> legs = state_.find_alias_legs(call_id_hash, /*prefers_relay_session=*/true);
   if (legs.empty())

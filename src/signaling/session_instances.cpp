@@ -172,24 +172,29 @@ void publish_session_start(TrackerState& state, const Leg& leg, const RelayMessa
     fact.set_first_tag_hash(state.make_token_key(is_caller_first ? command.to_tag : command.from_tag));
 }
 
+bool is_controller_of(const Leg& leg, NodeId node) {
+  return std::ranges::any_of(leg.expectations, [&](const Expectation& expectation) {
+    return expectation.node == node && expectation.sees_sip;
+  });
+}
+
 // Makes the latest session of `leg` a new call, if `sender` is its controller and reports a `call_start`
 // after the previous session's.
 void separate_control_session(TrackerState& state, Leg& leg, NodeId sender, Timestamp call_start) {
   if (leg.has_sip || leg.previous_calls.empty() || leg.ended_binding_ids.empty()) return;
   const Timestamp previous_start = leg.previous_calls.back().range.start;
-  const bool is_controller = std::ranges::any_of(leg.expectations, [&](const Expectation& expectation) {
-    return expectation.node == sender && expectation.sees_sip;
-  });
-  if (!is_controller || leg.call_start > previous_start || call_start < previous_start + kOrderingMargin)
+  if (!is_controller_of(leg, sender) || leg.call_start > previous_start ||
+      call_start < previous_start + kOrderingMargin)
     return;
   leg.ended_binding_ids.clear();
   reset_identity(state, leg, std::min(call_start, leg.start));
 }
 
 // True if the latest session of `leg` is of a call that began at `call_start`, after the leg was linked.
-bool has_link_of_earlier_call(const Leg& leg, Timestamp call_start) {
+bool has_link_of_earlier_call(const Leg& leg, NodeId sender, Timestamp call_start) {
+  // The time of the link is from the controller's clock too.
   return !leg.has_sip && leg.session_start != 0 && leg.ancestry.depth > 0 &&
-         leg.ancestry.link_time + kOrderingMargin < call_start &&
+         leg.ancestry.link_time + (is_controller_of(leg, sender) ? 0 : kOrderingMargin) < call_start &&
          call_start < leg.session_start + kOrderingMargin;
 }
 
@@ -230,7 +235,7 @@ Leg& select_call_of_command(TrackerState& state, Leg& leg, const RelayMessage& c
 Leg& select_call_of_peer_item(TrackerState& state, Leg& leg, NodeId sender, Timestamp call_start) {
   if (is_superseded(leg, call_start)) return restart_leg(state, leg);
   separate_control_session(state, leg, sender, call_start);
-  if (has_link_of_earlier_call(leg, call_start))
+  if (has_link_of_earlier_call(leg, sender, call_start))
     reset_identity(state, leg, std::min(call_start, leg.session_start));
   if (!leg.has_sip && call_start > std::max(leg.call_start, leg.session_start) + kMaxFailoverDelay)
     start_fragment(state, leg, call_start);

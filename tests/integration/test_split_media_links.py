@@ -182,8 +182,7 @@ def test_established_leg_joins_its_only_partner(is_first_incoming: bool, ends: t
 @pytest.mark.parametrize("interval", [4, 60])
 @pytest.mark.parametrize(("is_operator_incoming", "operator_start", "incoming_customers"), [
     (True, 0, ""), (False, 0, ""), (False, 0, "a"), (False, 0, "b"), (False, 1.3, ""),
-    pytest.param(False, 1.3, "a", marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="docs/known-issues.md"))])
+    (False, 1.3, "a"), (True, 1, "")])
 def test_operators_leg_is_in_no_dump_of_its_customers(
         method: str, interval: int, is_operator_incoming: bool, operator_start: float,
         incoming_customers: str, tmp_path: Path) -> None:
@@ -204,6 +203,17 @@ def test_operators_leg_is_in_no_dump_of_its_customers(
         is_incoming_customer = any(capture.call_ids[call] == set(manifest["call_ids"])
                                    for call in incoming_customers)
         assert is_incoming_customer or (manifest["gaps"] and manifest["related_calls"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_operator_with_the_caller_number_of_its_customers_is_in_no_dump_of_theirs(tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    operator = Leg(capture, "operator", True, 0, 10, to_number="2001")
+    for index, call in enumerate("ab"):
+        start = 1.2 + 4 * index
+        send_bridge(operator, Leg(capture, call, False, start, start + 3.8, to_number=f"1312555030{index}"),
+                    start + 1.2, start + 3.7, "rounded")
+    assert [len(ids) for ids in list_call_ids(list_manifests(capture, tmp_path))] == [1, 1, 1]
 
 
 def test_partners_of_an_outgoing_leg_are_related_calls_with_gaps(tmp_path: Path) -> None:
@@ -284,7 +294,20 @@ def test_removed_packets_never_link_unrelated_calls(seed: int, tmp_path: Path) -
         assert any(call_ids.issuperset(ids) for call_ids in capture.call_ids.values())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+@pytest.mark.parametrize("is_media_copied", [False, True])
+def test_queue_of_eighty_calls_between_two_numbers_is_linked_or_has_gaps(is_media_copied: bool,
+                                                                         tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    callers = [Leg(capture, f"call{index}", True, index / 10, 16 + 3 * index) for index in range(80)]
+    for index, caller in enumerate(callers):
+        agent = Leg(capture, f"call{index}", False, 13.1 + 3 * index, 16.01 + 3 * index)
+        if is_media_copied:
+            send_bridge(caller, agent, 14.2 + 3 * index, 15.9 + 3 * index, "rounded")
+    manifests = list_manifests(capture, tmp_path)
+    assert [(len(manifest["call_ids"]), bool(manifest["gaps"])) for manifest in manifests] == (
+        [(2, False)] * 80 if is_media_copied else [(1, True)] * 160)
+
+
 def test_unlinked_legs_of_forty_calls_between_two_numbers_have_gaps(tmp_path: Path) -> None:
     capture = LabelledCapture()
     for index in range(40):

@@ -43,12 +43,9 @@ def test_each_call_is_exact_or_not_captured(name, load_factor, tmp_path):
     assert result["call_count"] > result["shed_call_count"] / 5 / load_factor > 0
 
 
-@KNOWN_ISSUE
 def test_restarted_proxy_remembers_the_calls_that_it_refused(tmp_path):
     fault = {"kind": "kill", "nodes": ["proxy1"], "start_seconds": 33, "duration_seconds": 0.5}
     result = run_plan(SCENARIO, 4, tmp_path, [fault])
-    check_violations(result["violations"],
-                     r"silent_loss: \d+ x gw\d/core in at 32\.6|needless_gap: \d+ x signaling_outage")
     assert not list_failures([result])
     assert result["exact_call_count"] == result["call_count"] > 0
 

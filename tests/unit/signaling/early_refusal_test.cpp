@@ -1,5 +1,7 @@
+#include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 
+#include "records/conversions.h"
 #include "signaling/recent_keys.h"
 #include "unit/signaling/tracker_fixture.h"
 
@@ -14,6 +16,10 @@ class EarlyRefusalTest : public TrackerFixture {
  protected:
   void set_level(double level, const std::string& node = "proxy") {
     nodes[node].tracker->set_admission(level, 1000, "capture_thread", /*refuses_early=*/true);
+  }
+  void end_overload() { nodes["proxy"].tracker->set_admission(1, 1000, ""); }
+  void send_with_callee(const TestDialog& dialog, const std::string& callee, const std::string& message) {
+    send_datagram(dialog.flow, absl::StrReplaceAll(message, {{"15550199", callee}}));
   }
   size_t count_legs() { return nodes["proxy"].tracker->get_statistics().leg_count; }
   std::vector<std::string> list_shed_call_ids(const std::string& node = "proxy") {
@@ -103,6 +109,96 @@ TEST_F(EarlyRefusalTest, NextCallWithTheIdentifiersIsAdmitted) {
   send_response(incoming, 200);
   EXPECT_EQ(count_packets("proxy", incoming), 2u);
   EXPECT_THAT(list_shed_call_ids(), ElementsAre("a"));
+}
+
+TEST_F(EarlyRefusalTest, LegThatOnlyItsAnswerLinksIsCapturedAfterTheOverload) {
+  set_level(0);
+  send_invite({kOtherCallerHop, "refused"});
+  end_overload();
+  send_invite(incoming, format_sdp("198.18.0.1:4000"));
+  const TestDialog child{kCarrierHop, "child"};
+  send_with_callee(child, "2001", child.format_invite(format_sdp("198.18.0.1:4000")));
+  send_response(child, 200, format_sdp("198.18.0.3:6000"));
+  send_response(incoming, 200, format_sdp("198.18.0.3:6000"));
+  EXPECT_THAT(list_shed_call_ids(), ElementsAre("refused"));
+  EXPECT_THAT(get_links("proxy", child), Contains("PARENT a media_address"));
+  EXPECT_EQ(count_packets("proxy", child), 2u);
+}
+
+TEST_F(EarlyRefusalTest, LegThatMayContinueARefusedCallHasAGap) {
+  set_level(0);
+  send_invite(incoming);
+  end_overload();
+  const TestDialog child{kCarrierHop, "child"};
+  send_with_callee(child, "2001", child.format_invite());
+  EXPECT_EQ(count_packets("proxy", child), 1u);
+  EXPECT_THAT(get_gap_reasons("proxy", child), testing::Not(IsEmpty()));
+}
+
+TEST_F(EarlyRefusalTest, AdmittedCallKeepsAChildWithTheCallIdOfARefusedOne) {
+  for (const int number : {1, 2}) {
+    if (number == 1) set_level(0);
+    incoming.from_tag = fmt::format("incoming-{}", number);
+    outgoing = {kCarrierHop, "a-b2b_1", fmt::format("outgoing-{}", number)};
+    send_invite(incoming);
+    send_datagram(kControlHop, fmt::format("cookie{} d7:command5:offer7:call-id7:a-b2b_18:from-tag10:{}e",
+                                           number, outgoing.from_tag));
+    send_invite(outgoing);
+    end_overload();
+    if (number == 1) advance_time(10 * kMinute);
+  }
+  EXPECT_EQ(count_packets("proxy", outgoing), 2u);
+  EXPECT_THAT(get_links("proxy", outgoing), Contains("PARENT a call_id_suffix"));
+}
+
+TEST_F(EarlyRefusalTest, EachCallWithTheIdentifiersIsListedOrCaptured) {
+  set_level(0);
+  send_invite(incoming);
+  ++incoming.sequence_number;
+  send_invite(incoming);
+  EXPECT_THAT(list_shed_call_ids(), ElementsAre("a"));
+  send_with_callee(incoming, "2001", incoming.format_invite());
+  EXPECT_THAT(list_shed_call_ids(), ElementsAre("a", "a"));
+  end_overload();
+  send_with_callee(incoming, "2002", incoming.format_invite());
+  EXPECT_EQ(count_packets("proxy", incoming), 1u);
+  EXPECT_THAT(list_shed_call_ids(), ElementsAre("a", "a"));
+}
+
+TEST_F(EarlyRefusalTest, RedialAfterTheByeOfARefusedCallIsCaptured) {
+  set_level(0);
+  send_invite(incoming);
+  send_response(incoming, 200);
+  send_request(incoming, "BYE");
+  end_overload();
+  send_invite(incoming);
+  EXPECT_EQ(count_legs(), 0u);
+  ++incoming.sequence_number;
+  send_invite(incoming);
+  EXPECT_EQ(count_packets("proxy", incoming), 1u);
+  EXPECT_THAT(list_shed_call_ids(), ElementsAre("a"));
+}
+
+TEST_F(EarlyRefusalTest, RefusalThatItsNodeLostInARestartIsPublishedByTheOthers) {
+  for (const std::string node : {"gateway", "relay"}) {
+    incoming = {kCallerHop, node};
+    outgoing = {node == "gateway" ? kGatewayHop : kCarrierHop, node};
+    const Bytes checkpoint = nodes["proxy"].tracker->save_state();
+    set_level(0);
+    offer_call();
+    send_datagram(kControlHop, fmt::format("{0} d7:command5:offer7:call-id{1}:{0}8:from-tag{2}:{3}e", node,
+                                           node.size(), incoming.from_tag.size(), incoming.from_tag));
+    nodes["proxy"].tracker = make_tracker("proxy");
+    ASSERT_TRUE(nodes["proxy"].tracker->restore_state(checkpoint).ok());
+    nodes["gateway"].is_capturing = nodes["relay"].is_capturing = false;
+    offer_call();
+    nodes["gateway"].is_capturing = nodes["relay"].is_capturing = true;
+    answer_call();
+    const auto is_of_call = [&](const pb::Record& record) {
+      return from_proto(record.leg()) == incoming.get_leg();
+    };
+    EXPECT_TRUE(std::ranges::any_of(get_records(node, pb::Record::kShed), is_of_call)) << node;
+  }
 }
 
 TEST_F(EarlyRefusalTest, NodeWaitsForTheRootIfItsNeighborAddsLegsToEstablishedCalls) {

@@ -53,6 +53,7 @@ class TrackerFixture : public testing::Test {
 
   TrackerFixture();
 
+  std::unique_ptr<Tracker> make_tracker(const std::string& name) const;
   void send_frame(const Flow& flow, const std::string& frame);
   void send_datagram(const Flow& flow, const std::string& payload) {
     send_frame(flow, flow.build_udp(payload));
@@ -101,7 +102,6 @@ class TrackerFixture : public testing::Test {
   TestDialog outgoing{kGatewayHop};
 
  private:
-  std::unique_ptr<Tracker> make_tracker(const std::string& name) const;
   void collect_outputs();
   // Routes a question to the nodes that have published one of its legs.
   void route_question(Tracker& sender, const std::string& question);
