@@ -29,6 +29,7 @@ LIVE_PROGRAMS = ("hook_benchmark", "index_benchmark", "call_records_benchmark")
 TEXT_PROGRAMS = {
     "tracker_benchmark": ([], [r"(\d+) packets", r"(\d+) records", r"(\d+) peer items"]),
     "proxy_benchmark": ([], [r"admitted: ([\d.]+) us", r"shed: ([\d.]+) us", r"refused early: ([\d.]+) us"]),
+    "cluster_benchmark": (["--seconds=30"], [r"relay: ([\d.]+) ms/s", r"gateway: .* (\d+) observations/s"]),
     "index_benchmark": (
         ["--prefill-calls=1000", "--call-rate=20", "--warmup-seconds=1", "--phase-seconds=1"],
         [r"(\d+) bytes per call", r"(\d+) records/s", r"(\d+) queries", r"(\d+) rows copied"]),
@@ -46,7 +47,7 @@ TEXT_PROGRAMS = {
     "recording_sizes": ([RECORDING], [r"(\d+) bytes"]),
     "hook_benchmark": ([], [r"(\d+) frames per method"]),
 }
-TABLE_PROGRAMS = ("index_bytes", "fit_record_priors")
+TABLE_PROGRAMS = ("index_bytes", "fit_field_model")
 PROGRAM_OF_BENCH_SCALE = "scale_node"
 
 
@@ -64,9 +65,9 @@ def test_every_program_is_listed():
 def test_programs_read_the_tables_of_an_index(tmp_path):
     tables = shutil.copytree(REPOSITORY_ROOT / "tests/data/index-v1/tables", tmp_path / "tables")
     assert re.search(r"^1 calls, [1-9]\d* bytes per call", run_benchmark("index_bytes", tables))
-    priors = subprocess.check_output([BUILD_DIRECTORY / "fit_record_priors", tables])
-    assert len(priors) == (REPOSITORY_ROOT / "src/index/record_priors.bin").stat().st_size
-    assert len(set(priors)) > 1
+    empty_model = subprocess.check_output([BUILD_DIRECTORY / "fit_field_model"])
+    model = subprocess.check_output([BUILD_DIRECTORY / "fit_field_model", tables])
+    assert len(model) > len(empty_model) > 0
 
 
 @pytest.mark.parametrize("name", LIBRARY_PROGRAMS)
