@@ -179,7 +179,8 @@ Task<StatusOr<SearchPage>> find_kept_calls(IndexClient& index, std::string page_
   CO_ASSIGN_OR_RETURN(SearchPage page,
                       co_await index.search_calls(
                           {.lists_only_kept = true, .page_size = kPageSize, .page_token = page_token}));
-  if (page.missing_part) co_return absl::UnavailableError(page.missing_part->message);
+  if (page.missing_part && !page.missing_part->shards.empty())
+    co_return absl::UnavailableError(page.missing_part->message);
   // The last page lists the noted calls that no page has. One from an earlier page can appear twice.
   if (!page.next_page_token.empty()) co_return page;
   for (const CatalogEntry& note : notes) {

@@ -256,6 +256,8 @@ ApiResult list_holds_and_kept_calls(const ApiRequest& request) {
   Json calls = Json::array();
   for (const CallSummary& call : page.calls) calls.push_back(make_call_json(call));
   Json body = make_page_json("calls", calls, page.next_page_token);
+  if (const auto& part = page.missing_part)
+    body["missing"] = {{"shards", part->shards}, {"message", part->message}};
   for (const char* name : {"holds", "erasures"}) body[name] = Json::array();
   if (!page_token.empty()) return make_json_response(body);
   ASSIGN_OR_RETURN(const auto actions, backend.run_on_loop([&] { return read_open_actions(backend.index); }));

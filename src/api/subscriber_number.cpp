@@ -193,7 +193,8 @@ Task<StatusOr<SearchPage>> find_subscriber_calls(IndexClient& index, std::string
                                                                     .start_range = start_range,
                                                                     .page_size = page_size,
                                                                     .page_token = std::move(page_token)}));
-  if (page.missing_part) co_return absl::UnavailableError(page.missing_part->message);
+  if (page.missing_part && !page.missing_part->shards.empty())
+    co_return absl::UnavailableError(page.missing_part->message);
   co_return page;
 }
 

@@ -130,6 +130,7 @@ Task<Status> SubscriberWorker::handle_calls(Duration interval) {
   pb::SubscriberProgress pass;
   Timestamp recent_start = now - kRecentDuration;
   Status status;
+  Status omission;  // Of a call that cannot be read, which only its expiry ends.
   SearchPage page;
   Duration search_duration = 0;
   do {
@@ -138,6 +139,7 @@ Task<Status> SubscriberWorker::handle_calls(Duration interval) {
                         co_await find_subscriber_calls(index_, action_.number(), range, page.next_page_token,
                                                        is_hold ? kHoldPageSize : kPageSize));
     search_duration += context_.loop.get_monotonic_time() - search_start;
+    if (page.missing_part) omission = absl::UnavailableError(page.missing_part->message);
     for (const CallSummary& call : page.calls) {
       if (call.state == pb::Manifest::NOT_YET_SEALED)
         recent_start = std::min(recent_start, call.start - kMinute);
@@ -152,7 +154,7 @@ Task<Status> SubscriberWorker::handle_calls(Duration interval) {
     CO_RETURN_IF_ERROR(co_await save_progress());
   } while (!page.next_page_token.empty());
   CO_RETURN_IF_ERROR(status);
-  const bool is_last = pass.unsealed_count() == 0 && lagging_nodes.empty();
+  const bool is_last = pass.unsealed_count() == 0 && lagging_nodes.empty() && omission.ok();
   if (is_erasure && (is_last || !has_erased_audit_text_)) {
     CO_RETURN_IF_ERROR(co_await rewrite_audit_subjects(context_.loop, index_, [this](std::string_view text) {
       return erase_number(text, action_.number());
@@ -171,7 +173,9 @@ Task<Status> SubscriberWorker::handle_calls(Duration interval) {
   *progress_->mutable_uncertain_call_ids() = pass.uncertain_call_ids();
   progress_->set_unlisted_count(pass.unlisted_count());
   progress_->set_has_full_pass(true);
-  co_return absl::OkStatus();
+  if (!omission.ok() && !is_hold && pass.unsealed_count() == 0 && lagging_nodes.empty())
+    next_full_pass_time_ = now + kMaxFullPassInterval;
+  co_return omission;
 }
 
 Task<Status> SubscriberWorker::handle_page(const std::vector<CallSummary>& calls,

@@ -103,16 +103,19 @@ std::vector<ManifestId> list_call_positions(const EvaluatedCall& call) {
 }
 
 // Drops the positions of child legs, and of calls that were deleted, expired or revised. A result's key can
-// follow all of `positions`.
+// follow all of `positions`. Sets the `missing_part` of `page` if a call is beyond a limit of a lookup.
 Task<StatusOr<std::map<std::string, ResolvedCall>>> resolve_positions(
     const QuorumClient& quorum, ManifestReader& reader, const std::set<std::string>& positions,
-    const SearchConditions& conditions, const SearchQuery& query, const PageToken& token) {
+    const SearchConditions& conditions, const SearchQuery& query, const PageToken& token, SearchPage& page) {
   std::vector<LegId> legs;
   for (const std::string& position : positions) legs.push_back(decode_search_position(position).leg);
   CO_ASSIGN_OR_RETURN(const std::vector<EvaluatedCall> calls, co_await reader.read_calls(std::move(legs)));
   std::map<std::string, ResolvedCall> summaries;
   for (const EvaluatedCall& call : calls) {
-    if (absl::IsResourceExhausted(call.status)) continue;
+    if (absl::IsResourceExhausted(call.status)) {
+      page.missing_part = {.message = "the results are incomplete, because " + get_message(call.status)};
+      continue;
+    }
     if (absl::IsUnavailable(call.status) && quorum.get_session_failures().shards != 0) continue;
     CO_RETURN_IF_ERROR(call.status);
     const std::vector<ManifestId> ids = list_call_positions(call);
@@ -145,7 +148,7 @@ Task<StatusOr<SearchPage>> find_newest_calls(EventLoop& loop, QuorumClient& quor
     std::set<std::string> positions = std::exchange(token.deferred_positions, {});
     positions.insert(response.positions().begin(), response.positions().end());
     CO_ASSIGN_OR_RETURN(auto summaries, co_await resolve_positions(quorum, reader, positions,
-                                                                   request.conditions(), query, token));
+                                                                   request.conditions(), query, token, page));
     std::string end = response.next_position();
     for (auto& [position, call] : summaries) {
       if (page.calls.size() >= request.limit() && (end.empty() || position < end)) end = position;
@@ -183,6 +186,7 @@ Task<StatusOr<SearchPage>> find_worst_calls(EventLoop& loop, QuorumClient& quoru
     CO_ASSIGN_OR_RETURN(SearchPage part, co_await find_newest_calls(loop, quorum, reader, query, mos_tenths));
     query.page_size -= std::min(query.page_size, part.calls.size());
     std::ranges::move(part.calls, std::back_inserter(page.calls));
+    if (part.missing_part) page.missing_part = part.missing_part;
     query.page_token = part.next_page_token;
     if (!query.page_token.empty()) break;
     ++mos_tenths;

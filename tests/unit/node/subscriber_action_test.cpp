@@ -1,6 +1,7 @@
 #include "api/call_retention.h"
 #include "api/retention_service.h"
 #include "api/subscriber_worker.h"
+#include "records/conversions.h"
 #include "unit/node/kept_call_fixture.h"
 
 namespace callcap::testing {
@@ -72,6 +73,25 @@ class SubscriberActionTest : public KeptCallFixture {
   int action_count = 0;
   std::vector<std::string> call_ids = {"first", "second"};
 };
+
+TEST_F(SubscriberActionTest, CallWithAFullRowIsReportedAndDelaysNoOtherErasure) {
+  SimulatedNode& node = get_node("index3");
+  IndexClient& index = get_roles("index3").get_index_client();
+  const LegId leg = from_proto(find_calls("first").at(0).legs(0).id());
+  for (int number = 0; number < 17; ++number) {
+    pb::Record record = make_record(leg, "proxy", node.get_context().clock.get_time() + number);
+    record.mutable_event()->set_message(std::string(1 << 20, 'x'));
+    ASSERT_TRUE(node.run_task(index.add_records({record})).ok());
+  }
+  const SearchPage page = node.run_task(index.search_calls({})).value();
+  EXPECT_EQ(page.calls.size(), 1u);
+  EXPECT_TRUE(page.missing_part.has_value());
+  const Action erasure = add_action(kCaller, Action::ERASURE);
+  cluster->run_for(20 * kSecond);
+  EXPECT_TRUE(absl::IsUnavailable(node.run_task(run_worker("index3", erasure))));
+  EXPECT_TRUE(find_calls("second").empty());
+  EXPECT_FALSE(node.run_task(read_action(index, erasure.id())).value().is_finished());
+}
 
 TEST_F(SubscriberActionTest, HoldThatIsAddedDuringAnotherHoldsReleaseKeepsTheCall) {
   Duration release_duration = 0;
