@@ -9,8 +9,10 @@ import pytest
 from tools.harness.processes import CALLCAP, REPOSITORY_ROOT, wait_until
 
 RELEASE_DIRECTORY = Path(os.environ.get("CALLCAP_RELEASE_DIRECTORY", REPOSITORY_ROOT / "build-releases"))
-RELEASES = ("0.3.0", "0.4.0")
+RELEASES = ("0.3.0", "0.4.0", "0.5.0")
 PREVIOUS_RELEASE = RELEASES[-1]
+# The last release with version 2 of the capture log, which this one cannot read.
+LOG_VERSION_2_RELEASE = "0.4.0"
 
 
 def find_binary(release):

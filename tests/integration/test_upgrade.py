@@ -1,4 +1,4 @@
-"""A rolling upgrade under load, from the previous release."""
+"""A rolling upgrade under load, from a release whose capture log only its own nodes can publish."""
 
 import json
 import re
@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 from fault_support import MAX_GAP_SHARE
-from releases import PREVIOUS_RELEASE, find_binary
+from releases import LOG_VERSION_2_RELEASE, find_binary
 
 from tools.harness.cluster import add_service_nodes, start_cluster
 from tools.harness.processes import CALLCAP, wait_until
@@ -67,8 +67,9 @@ def get_upgrade_order(node):
 
 def test_rolling_upgrade_keeps_stored_dumps_and_captures_calls(tmp_path):
     topology = add_service_nodes(get_topology(SCENARIO), store_count=1)
+    binary = find_binary(LOG_VERSION_2_RELEASE)
     with (
-        start_cluster(topology, log_directory=tmp_path, binary=find_binary(PREVIOUS_RELEASE)) as cluster,
+        start_cluster(topology, log_directory=tmp_path, binary=binary) as cluster,
         play_traffic(cluster, SCENARIO) as playback,
     ):
         playback.sleep_until(EARLY_CALLS_END)

@@ -16,6 +16,7 @@ pytestmark = pytest.mark.live
 
 # A segment is open for an eighth of it.
 RETENTION_OPTION = "--retention=400s"
+RELEASES_WITH_EARLIER_SEGMENTS = RELEASES[:2]
 STORE_NAMES = ("store1", "store2", "store3")
 
 
@@ -64,7 +65,7 @@ def check_segments(cluster, server):
 def test_segments_of_each_release_are_repaired_and_migrated(stack, s3, proxy):  # noqa: F811
     topology = add_dedicated_nodes({"nodes": [GATEWAY]})
     clusters = [stack.enter_context(start_cluster(topology, [RETENTION_OPTION], binary=find_binary(release)))
-                for release in RELEASES]
+                for release in RELEASES_WITH_EARLIER_SEGMENTS]
     for node in (node for cluster in clusters for node in cluster.description["nodes"]):
         proxy.listen_in_namespace(node["namespace"])
     with ThreadPoolExecutor() as pool:

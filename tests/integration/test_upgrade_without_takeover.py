@@ -4,7 +4,7 @@ import json
 import time
 
 import pytest
-from releases import PREVIOUS_RELEASE, find_binary, upgrade_all_nodes
+from releases import LOG_VERSION_2_RELEASE, find_binary, upgrade_all_nodes
 
 from tools.harness.cluster import add_service_nodes, start_cluster
 from tools.harness.traffic import get_topology, play_traffic
@@ -16,7 +16,7 @@ MAX_UNPUBLISHED_SECONDS = 15
 
 
 def test_unpublished_log_of_the_previous_release_gives_gaps():
-    binary = find_binary(PREVIOUS_RELEASE)
+    binary = find_binary(LOG_VERSION_2_RELEASE)
     with (
         start_cluster(add_service_nodes(get_topology(SCENARIO)), binary=binary) as cluster,
         play_traffic(cluster, SCENARIO) as playback,
