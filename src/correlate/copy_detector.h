@@ -72,6 +72,9 @@ class CopyDetector {
     const uint16_t position = next_position_++;
     packets_[position % kCapacity] = {location.data, location.ordinal, fingerprint, stream_index,
                                       previous_position};
+    // The buckets leave the cache between two polls.
+    __builtin_prefetch(&packet_buckets_[fingerprint.packet_hash % kBucketCount]);
+    __builtin_prefetch(&payload_buckets_[fingerprint.payload_hash % kBucketCount]);
     ++unindexed_count_;
     ++recent_count_;
     return position;

@@ -39,9 +39,9 @@ class PayloadBuffer {
     }
     return std::exchange(size_, size_ + payload.size());
   }
-  void prefetch_end() const {
+  void prefetch_end(size_t offset = 0) const {
     if (defers_copies()) return prefetch_line(references_.data(), references_.size() * sizeof(ByteView));
-    prefetch_packet(cursor_, 0);
+    prefetch_packet(cursor_, offset);
   }
   ByteChain take_payloads();
 

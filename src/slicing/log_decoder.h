@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <vector>
 
 #include "fragment/byte_stream.h"
@@ -35,7 +36,15 @@ class LogDecoder {
   // LoggedPacket::payload_tag stays valid for this many entries.
   static constexpr uint32_t kTagLifetime = log_format::kCopyWindow - log_format::kMaxCopyDistance;
 
-  LogDecoder() { payloads_.reserve(log_format::kCopyWindow); }
+  LogDecoder() : LogDecoder(log_format::kMaxCopyDistance) {}
+  // No copy may exceed `max_copy_distance`. A low bound keeps the decoder's table in the CPU cache.
+  explicit LogDecoder(uint32_t max_copy_distance)
+      : window_size_(std::bit_ceil(max_copy_distance + kTagLifetime)) {
+    payloads_.reserve(window_size_);
+  }
+
+  // No later entry is a copy of one that precedes this many RTP entries.
+  uint32_t get_window_size() const { return window_size_; }
 
   uint32_t get_rtp_count() const { return rtp_count_; }
 
@@ -104,16 +113,17 @@ class LogDecoder {
     predictor.add_prefix(packet.fields.prefix);
 
     const uint32_t ordinal = rtp_count_++;
-    if (ordinal < log_format::kCopyWindow) payloads_.emplace_back();
+    if (ordinal < window_size_) payloads_.emplace_back();
     const uint32_t distance = type & log_format::kCopyFlag ? fields[3] : 0;
     if (distance > ordinal) return reader.set_failed();
-    Payload& payload = payloads_[(ordinal - distance) % log_format::kCopyWindow];
+    Payload& payload = payloads_[(ordinal - distance) & (window_size_ - 1)];
     if (distance == 0) payload = {reader.read_bytes(fields[3])};
     packet.is_copy = distance != 0;
     packet.payload = payload.bytes;
     packet.payload_tag = &payload.tag;
   }
 
+  uint32_t window_size_;
   std::vector<TrackState> tracks_;
   std::vector<Payload> payloads_;
   uint32_t rtp_count_ = 0;

@@ -29,6 +29,7 @@ struct LogSlice {
   std::vector<LogTrack> tracks;
   std::vector<LogTrackEntry> track_entries;  // Separate from `tracks`, which every packet uses.
   size_t byte_count = 0;
+  uint32_t max_copy_distance = 0;
 };
 
 // Appends the engine's inputs to the current slice.
@@ -81,6 +82,7 @@ class LogEncoder {
     LogTrack& log_track = slice_.tracks[track];
     ++log_track.packet_count;
     if (is_copy) {
+      slice_.max_copy_distance = std::max(slice_.max_copy_distance, distance);
       cursor_ = body;
       return original;
     }

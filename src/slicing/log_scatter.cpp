@@ -1,6 +1,19 @@
 #include "slicing/log_scatter.h"
 
 namespace callcap {
+namespace {
+
+// With more tracks, a prefetched destination leaves the L2 cache before the track's next packet.
+constexpr size_t kMaxCachedTrackCount = 6000;
+constexpr size_t kPayloadPrefetchDistance = 160;
+
+struct PacketVisitor {
+  void add_track(uint32_t /*track*/, const log_format::TrackDefinition& /*definition*/,
+                 ByteView /*header*/) const {}
+  void add_control(log_format::ControlType /*type*/, ByteView /*body*/) const {}
+};
+
+}  // namespace
 
 Track make_track(std::span<const CaptureInterface> interfaces, uint32_t key,
                  const log_format::TrackDefinition& definition) {
@@ -54,12 +67,6 @@ void LogScatter::add_tracks() {
   }
 }
 
-[[gnu::always_inline]] inline void LogScatter::add_packet(const LoggedPacket& packet) {
-  __builtin_prefetch(&targets_[packet.track]);
-  block_[block_size_++] = packet;
-  if (block_size_ == block_.size()) scatter_block();
-}
-
 // The rank is the packet's order among all observations with its time, because a later link can join any two
 // calls.
 inline uint16_t LogScatter::take_tie_rank(Timestamp time) {
@@ -77,6 +84,18 @@ inline uint16_t LogScatter::take_tie_rank(Timestamp time) {
   return static_cast<uint32_t>(*packet.payload_tag);
 }
 
+[[gnu::always_inline]] inline void LogScatter::write_packet(const LoggedPacket& packet) {
+  Target& target = targets_[packet.track];
+  const uint16_t tie_rank = take_tie_rank(packet.time);
+  if (target.builder_index == 0) return;
+  PacketRecord record = packet.make_record();
+  record.time_offset = packet.time - slice_start_;
+  record.tie_rank = tie_rank;
+  record.payload_offset = store_payload(packet, target.builder_index);
+  store_unaligned(target.next_record, record);
+  target.next_record += sizeof(record);
+}
+
 // Each pass prefetches the memory that the next one uses.
 void LogScatter::scatter_block() {
   const std::span packets(block_.data(), std::exchange(block_size_, 0));
@@ -88,17 +107,47 @@ void LogScatter::scatter_block() {
   for (const LoggedPacket& packet : packets) {
     if (!packet.is_copy) payloads_[targets_[packet.track].builder_index].prefetch_end();
   }
-  const Timestamp slice_start = get_slice_start(log_.slice);
-  for (const LoggedPacket& packet : packets) {
-    Target& target = targets_[packet.track];
-    const uint16_t tie_rank = take_tie_rank(packet.time);
-    if (target.builder_index == 0) continue;
-    PacketRecord record = packet.make_record();
-    record.time_offset = packet.time - slice_start;
-    record.tie_rank = tie_rank;
-    record.payload_offset = store_payload(packet, target.builder_index);
-    store_unaligned(target.next_record, record);
-    target.next_record += sizeof(record);
+  for (const LoggedPacket& packet : packets) write_packet(packet);
+}
+
+// Prefetches the destinations of a block of packets, and then writes them.
+struct LogScatter::BlockVisitor : PacketVisitor {
+  LogScatter& scatter;
+
+  [[gnu::always_inline]] void add_packet(const LoggedPacket& packet) const {
+    __builtin_prefetch(&scatter.targets_[packet.track]);
+    scatter.block_[scatter.block_size_++] = packet;
+    if (scatter.block_size_ == scatter.block_.size()) scatter.scatter_block();
+  }
+};
+
+// Writes each packet at once, and prefetches the destinations of the next ones of its track and fragment.
+struct LogScatter::DirectVisitor : PacketVisitor {
+  LogScatter& scatter;
+
+  [[gnu::always_inline]] void add_packet(const LoggedPacket& packet) const {
+    scatter.write_packet(packet);
+    const Target& target = scatter.targets_[packet.track];
+    prefetch_line(target.next_record, kCacheLineSize);
+    if (!packet.is_copy) scatter.payloads_[target.builder_index].prefetch_end(kPayloadPrefetchDistance);
+  }
+};
+
+void LogScatter::decode_chunks(auto visitor) {
+  std::vector<uint32_t> chunk_end_ordinals;
+  size_t released_count = 0;
+  for (const SharedBytes& chunk : log_.chunks) {
+    ByteReader reader(chunk.get_view());
+    while (!reader.get_remaining().empty()) {
+      prefetch_packet(reader.get_remaining().data(), kSequentialPrefetchDistance);
+      decoder_.decode_entry(reader, visitor);
+    }
+    CALLCAP_CHECK(!reader.has_failed());
+    scatter_block();
+    // The log of the current slice reuses the chunks that no later copy can refer to.
+    chunk_end_ordinals.push_back(decoder_.get_rtp_count());
+    while (chunk_end_ordinals[released_count] + decoder_.get_window_size() < decoder_.get_rtp_count())
+      log_.chunks[released_count++] = {};
   }
 }
 
@@ -111,21 +160,8 @@ void LogScatter::scatter_log() {
   for (size_t index = 1; index < builders_.size(); ++index)
     payloads_[index] = std::move(builders_[index]->payloads);
 
-  std::vector<uint32_t> chunk_end_ordinals;
-  size_t released_count = 0;
-  for (const SharedBytes& chunk : log_.chunks) {
-    ByteReader reader(chunk.get_view());
-    while (!reader.get_remaining().empty()) {
-      prefetch_packet(reader.get_remaining().data(), kSequentialPrefetchDistance);
-      decoder_.decode_entry(reader, *this);
-    }
-    CALLCAP_CHECK(!reader.has_failed());
-    scatter_block();
-    // The log of the current slice reuses the chunks that no later copy can refer to.
-    chunk_end_ordinals.push_back(decoder_.get_rtp_count());
-    while (chunk_end_ordinals[released_count] + log_format::kCopyWindow < decoder_.get_rtp_count())
-      log_.chunks[released_count++] = {};
-  }
+  targets_.size() <= kMaxCachedTrackCount ? decode_chunks(DirectVisitor{{}, *this})
+                                          : decode_chunks(BlockVisitor{{}, *this});
   log_.chunks.clear();
 
   for (size_t index = 1; index < builders_.size(); ++index)

@@ -33,7 +33,8 @@ class LogScatter {
   void scatter_log();
 
  private:
-  friend LogDecoder;
+  struct BlockVisitor;
+  struct DirectVisitor;
 
   struct Target {
     uint8_t* next_record = nullptr;
@@ -42,17 +43,15 @@ class LogScatter {
     uint32_t track_index : 24 = 0;
   };
 
-  void add_track(uint32_t /*track*/, const log_format::TrackDefinition& /*definition*/, ByteView /*header*/) {
-  }
-  void add_packet(const LoggedPacket& packet);
-  void add_control(log_format::ControlType /*type*/, ByteView /*body*/) {}
-
+  void decode_chunks(auto visitor);
   void scatter_block();
+  void write_packet(const LoggedPacket& packet);
   uint16_t take_tie_rank(Timestamp time);
   uint32_t store_payload(const LoggedPacket& packet, uint32_t builder_index);
 
   LogSlice log_;
   const std::span<const CaptureInterface> interfaces_;
+  const Timestamp slice_start_ = get_slice_start(log_.slice);
   std::vector<Target> targets_;  // By log track.
   std::vector<uint32_t> keys_;   // By log track.
   absl::flat_hash_map<const FragmentBuilder*, uint32_t> builder_indexes_;
@@ -60,7 +59,7 @@ class LogScatter {
   std::vector<FragmentBuilder*> builders_ = {nullptr};
   std::vector<PayloadBuffer> payloads_;
 
-  LogDecoder decoder_;
+  LogDecoder decoder_{log_.max_copy_distance};
   std::array<LoggedPacket, LogDecoder::kTagLifetime> block_;
   size_t block_size_ = 0;
   // Of the previous packet.

@@ -60,11 +60,14 @@ class TrackHistory {
   };
 
   Fields& get_fields(uint16_t track) {
-    if (track >= fields_.size()) fields_.resize(2 * size_t{track} + 1);
+    if (track >= fields_.size()) [[unlikely]]
+      add_tracks(track);
     return fields_[track];
   }
 
  private:
+  [[gnu::noinline]] void add_tracks(uint16_t track) { fields_.resize(2 * size_t{track} + 1); }
+
   std::vector<Fields> fields_;
 };
 
