@@ -110,6 +110,20 @@ rocksdb::WriteOptions make_write_options() {
   return options;
 }
 
+// Sorts by key between the range deletions, so that each insertion into the memtable finds the path of the
+// previous one in the cache. Insertion hints would corrupt a memtable with range deletions in RocksDB 7.8.
+std::vector<const Mutation*> sort_mutations(const std::vector<Mutation>& mutations) {
+  std::vector<const Mutation*> sorted;
+  sorted.reserve(mutations.size());
+  for (const Mutation& mutation : mutations) sorted.push_back(&mutation);
+  for (auto first = sorted.begin(); first != sorted.end();) {
+    const auto last = std::ranges::find(first, sorted.end(), Mutation::Kind::kDeleteRange, &Mutation::kind);
+    std::ranges::stable_sort(first, last, {}, &Mutation::key);
+    first = last + (last != sorted.end());
+  }
+  return sorted;
+}
+
 class RocksDbStore : public KeyValueStore {
  public:
   explicit RocksDbStore(const std::filesystem::path& directory)
@@ -142,16 +156,16 @@ class RocksDbStore : public KeyValueStore {
   Status write_batch(const std::vector<Mutation>& mutations) override {
     ASSIGN_OR_RETURN(const auto lock, lock_database());
     rocksdb::WriteBatch batch;
-    for (const Mutation& mutation : mutations) {
-      switch (mutation.kind) {
+    for (const Mutation* mutation : sort_mutations(mutations)) {
+      switch (mutation->kind) {
         case Mutation::Kind::kPut:
-          batch.Put(mutation.key, mutation.value);
+          batch.Put(mutation->key, mutation->value);
           break;
         case Mutation::Kind::kDelete:
-          batch.Delete(mutation.key);
+          batch.Delete(mutation->key);
           break;
         case Mutation::Kind::kDeleteRange:
-          batch.DeleteRange(mutation.key, mutation.value);
+          batch.DeleteRange(mutation->key, mutation->value);
           break;
       }
     }
