@@ -17,6 +17,7 @@ constexpr char kTotalName[] = "total";
 struct Workload {
   int calls_per_node = 150;
   int site_count = 1;
+  int index_node_count = 3;
   int down_percent = 0;
   int warmup_seconds = 15;
   int measured_seconds = 10;
@@ -39,7 +40,7 @@ bool carries_packets(const std::string& method) {
 
 // The roles have the same shares at every size from 100 nodes on.
 Plan make_plan(int node_count, const Workload& workload) {
-  const int index_count = std::max(3, node_count * 3 / 100);
+  const int index_count = std::max(workload.index_node_count, node_count * 3 / 100);
   const int store_count = workload.is_combined ? 0 : std::max(3, node_count / 10);
   const int sniffer_count = node_count - index_count - store_count;
   const int proxy_count = std::max({2, workload.site_count, node_count * 6 / 100});
@@ -153,6 +154,7 @@ int main(int argument_count, char** arguments) {
       ->required()
       ->check(CLI::Range(14, 1000));
   command.add_option("--calls-per-node", workload.calls_per_node, "Concurrent calls per sniffer");
+  command.add_option("--index-nodes", workload.index_node_count, "The least number of index nodes");
   command.add_option("--sites", workload.site_count)->check(CLI::Range(1, 3));
   command.add_option("--down-percent", workload.down_percent,
                      "Share of the nodes that has no power, all relays");
