@@ -132,7 +132,7 @@ TEST_F(CallStatisticsTest, RevisedAndDeletedCallsCountOnceBeforeAndAfterTheyAreR
 TEST_F(CallStatisticsTest, KnownIssueReplicaThatMissedADeletionIsPreferred) {
   start_with_edge();
   publish_failovers("call", 1);
-  cluster->run_for(kMinute);
+  cluster->run_for(3 * kMinute);  // Until the call is in the rollups, either replica can be chosen.
   ASSERT_EQ(count_caller_attempts(), 1);
   cluster->set_node_isolated("index3", true);
   ASSERT_TRUE(run_task(get_client().delete_call(find_call("call0"))).ok());
