@@ -92,17 +92,19 @@ std::vector<std::string> list_complete_nodes(const CallMedia& call) {
 // gaps are short, so they leave none of it.
 RangeSet get_observed_times(const CallMedia& call, TimeRange range) {
   RangeSet times(range);
-  std::set<std::string_view> nodes;
+  std::set<std::string_view> storing_nodes;
+  for (const pb::Record& record : call.manifest.fragments()) storing_nodes.insert(record.node());
+  // A gap can be on every sniffer, but only those that stored packets have unreported times.
+  std::set<std::string_view> unchecked_nodes = storing_nodes;
   for (const pb::ManifestGap& gap : call.manifest.gaps()) {
     if (gap.excludes_audio()) continue;
     const TimeRange gap_range = from_proto(gap.range());
     if (has_reason(gap, GapReason::kAmbiguous) && gap_range.overlaps({range.start + kSecond, range.end}))
       return {};
     times.remove_range(gap_range);
-    if (nodes.insert(gap.node()).second) times.remove_ranges(get_unreported_times(call.manifest, gap.node()));
+    if (unchecked_nodes.erase(gap.node()) != 0)
+      times.remove_ranges(get_unreported_times(call.manifest, gap.node()));
   }
-  std::set<std::string_view> storing_nodes;
-  for (const pb::Record& record : call.manifest.fragments()) storing_nodes.insert(record.node());
   for (const std::string_view node : storing_nodes)
     times.remove_ranges(get_uncounted_times(call.manifest, node));
   return times;

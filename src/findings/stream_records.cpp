@@ -1,9 +1,8 @@
 #include "findings/stream_records.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
-
-#include <map>
 
 #include "findings/leg_graph.h"
 #include "findings/leg_roles.h"
@@ -81,6 +80,7 @@ RangeSet get_talk_times(const pb::Manifest& manifest) {
 }
 
 bool includes_node(std::string_view path_node, std::string_view node) {
+  if (std::ranges::find(path_node, kNodeSeparator[0]) == path_node.end()) return path_node == node;
   for (const absl::string_view name :
        absl::StrSplit(absl::string_view(path_node.data(), path_node.size()), kNodeSeparator)) {
     if (std::string_view(name.data(), name.size()) == node) return true;
@@ -102,8 +102,8 @@ int64_t count_media_packets(const pb::Manifest& manifest,
                             const std::function<bool(const pb::Record&)>& is_included) {
   // By slice, node, leg, incarnation, track key and variant. A takeover can store a shorter version of a
   // track.
-  std::map<std::tuple<int64_t, std::string_view, LegId, uint64_t, uint32_t, uint32_t>, uint32_t>
-      packet_counts;
+  absl::flat_hash_map<std::tuple<int64_t, std::string_view, LegId, uint64_t, uint32_t, uint32_t>, uint32_t>
+      packet_counts(manifest.fragments_size());
   int64_t total_count = 0;
   for (const pb::Record& record : manifest.fragments()) {
     const pb::FragmentRecord& fragment = record.fragment();

@@ -291,20 +291,31 @@ ShardMask Call::get_shards() const {
 
 std::set<std::string> Call::get_nodes(NodeSelection selection) const {
   std::set<std::string> nodes;
-  const std::set<uint64_t> resolved_keys = find_resolved_gap_keys();
+  // A call has many records of few nodes, so most names are among the last ones that were added.
+  std::array<std::string_view, 8> recent_nodes;
+  const auto add_node = [&](const std::string& node) {
+    if (std::ranges::find(recent_nodes, node) != recent_nodes.end()) return;
+    const size_t index = nodes.size() % recent_nodes.size();
+    nodes.insert(node);
+    recent_nodes[index] = node;
+  };
+  std::optional<std::set<uint64_t>> resolved_keys;
   std::multimap<Timestamp, const pb::Record*> ambiguous_gaps;
   Timestamp last_time = 0;
   for (const CallLeg& leg : legs) {
     for (const pb::Record* record : leg.records) {
-      if (resolved_keys.contains(record->gap().key())) continue;
-      if (has_reason(record->gap(), GapReason::kAmbiguous)) {
-        ambiguous_gaps.emplace(record->gap().range().start(), record);
-        continue;
+      if (record->has_gap()) {
+        if (!resolved_keys) resolved_keys = find_resolved_gap_keys();
+        if (resolved_keys->contains(record->gap().key())) continue;
+        if (has_reason(record->gap(), GapReason::kAmbiguous)) {
+          ambiguous_gaps.emplace(record->gap().range().start(), record);
+          continue;
+        }
       }
       last_time = std::max({last_time, record->time(), record->gap().range().end(),
                             get_slice_start(record->fragment().slice() + 1)});
-      if (record->link().relation() != pb::LinkRecord::RELATED) nodes.insert(record->node());
-      if (record->has_expectation()) nodes.insert(record->expectation().expected_node());
+      if (record->link().relation() != pb::LinkRecord::RELATED) add_node(record->node());
+      if (record->has_expectation()) add_node(record->expectation().expected_node());
     }
   }
   nodes.erase("");
@@ -321,7 +332,9 @@ std::vector<const pb::Record*> Call::get_records(pb::Record::FactCase fact) cons
   std::vector<const pb::Record*> records;
   for (const CallLeg& leg : legs) {
     for (const pb::Record* record : leg.records) {
-      if (record->fact_case() == fact) records.push_back(record);
+      if (record->fact_case() != fact) continue;
+      if (records.empty()) records.reserve(leg.records.size());
+      records.push_back(record);
     }
   }
   return records;

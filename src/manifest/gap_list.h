@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "manifest/coverage.h"
 
 namespace callcap {
@@ -30,17 +32,22 @@ class GapList {
     std::string reason;
     std::vector<Entry> entries;
   };
+  struct MergedGap {
+    std::string reason;
+    std::string message;
+    RangeSet ranges;
+  };
   struct NodeGaps {
+    RangeSet& get_ranges(const std::string& reason, const std::string& message);
+    void merge_pending_gaps();
+
+    std::vector<MergedGap> gaps;  // In order of reason and message.
     RangeSet ranges;
     std::vector<TimeRange> audio_ranges;  // Those that were added without `excludes_audio`.
     std::vector<Cause> pending_causes;    // Not yet in `ranges`.
   };
 
-  void merge_pending_gaps(const std::string& node, NodeGaps& node_gaps);
-
-  std::map<std::string, NodeGaps> nodes_;
-  std::map<std::tuple<std::string, std::string, std::string>, RangeSet>
-      gaps_;  // By node, reason and message.
+  absl::flat_hash_map<std::string, NodeGaps> nodes_;
 };
 
 }  // namespace callcap

@@ -598,7 +598,8 @@ std::vector<pb::ManifestGap> find_live_gaps(const Call& call, const CallEnd& end
     append_gaps(gaps, node, ranges, get_gap_reason_name(GapReason::kAddressMoved),
                 fmt::format("{} lacks packets that another node exchanged with its address", node));
   }
-  std::ranges::stable_sort(gaps, {}, [](const pb::ManifestGap& gap) { return gap.range().start(); });
+  if (gaps.size() > known_count)
+    std::ranges::stable_sort(gaps, {}, [](const pb::ManifestGap& gap) { return gap.range().start(); });
   return gaps;
 }
 
