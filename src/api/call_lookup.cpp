@@ -74,9 +74,11 @@ std::vector<pb::ManifestGap> list_normal_lags(const std::vector<NodeCoverage>& c
 
 }  // namespace
 
-Task<StatusOr<CallLookupResult>> look_up_call(IndexClient& index, std::string identifier) {
+Task<StatusOr<CallLookupResult>> look_up_call(IndexClient& index, std::string identifier,
+                                              PreviewHandler handle_preview) {
   CallLookupResult lookup;
-  CO_ASSIGN_OR_RETURN(lookup.manifests, co_await index.find_calls(identifier));
+  CO_ASSIGN_OR_RETURN(lookup.manifests,
+                      co_await index.find_calls_with_preview(identifier, std::move(handle_preview)));
   if (!lookup.manifests.empty()) co_return lookup;
   CO_ASSIGN_OR_RETURN(lookup.coverage, co_await index.get_coverage());
   // Coverage proves the absence only of records that are read after it.

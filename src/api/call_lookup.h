@@ -15,7 +15,8 @@ struct CallLookupResult {
 };
 
 // `identifier` is the Call-ID of any leg, or a manifest id.
-Task<StatusOr<CallLookupResult>> look_up_call(IndexClient& index, std::string identifier);
+Task<StatusOr<CallLookupResult>> look_up_call(IndexClient& index, std::string identifier,
+                                              PreviewHandler handle_preview = {});
 
 // Returns the answer `not_found`, with the time ranges that could hide the call.
 HttpResponse report_not_found(const NodeContext& node, const std::string& identifier,

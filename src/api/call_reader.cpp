@@ -19,6 +19,8 @@ constexpr size_t kMaxReadAheadSliceCount = 256;
 constexpr size_t kMaxReadAheadStoredSize = size_t{12} << 20;
 constexpr size_t kMaxDecodeAheadSliceCount = 16;
 constexpr size_t kMaxDecodeAheadStoredSize = size_t{2} << 20;
+// A prefetch precedes the reservation of the download budget.
+constexpr size_t kMaxPrefetchSize = size_t{512} << 10;
 // A decoded packet's record and merge entry, and what its payload takes beyond its stored size.
 constexpr size_t kDecodedPacketOverhead = 200;
 constexpr int kMaxRetryCount = 3;
@@ -94,6 +96,19 @@ std::map<BlockId, pb::BlockLocation> list_blocks(const pb::Manifest& manifest) {
   return blocks;
 }
 
+BlockReads prefetch_blocks(EventLoop& loop, StoreClient& store, const pb::Manifest& manifest) {
+  BlockReads reads;
+  size_t size = 0;
+  for (const pb::Record& record : manifest.fragments()) {
+    const pb::BlockLocation& location = record.fragment().location();
+    if (reads.contains(get_block_id(location))) continue;
+    size += location.size();
+    if (size > kMaxPrefetchSize || reads.size() == kMaxReadAheadSliceCount) break;
+    reads.emplace(get_block_id(location), start_task(loop, store.read_block(location)));
+  }
+  return reads;
+}
+
 CallReader::CallReader(EventLoop& loop, StoreClient& store, const pb::Manifest& manifest, bool signaling_only)
     : loop_(loop), store_(store) {
   for (const auto& [slice, records] : list_records_by_slice(manifest, signaling_only)) {
@@ -107,7 +122,8 @@ CallReader::SliceRead CallReader::start_slice_read(pb::Manifest slice) {
   SliceRead read{std::move(slice)};
   for (const auto& [id, location] : list_blocks(read.slice)) {
     read.stored_size += location.size();
-    read.blocks.push_back(start_task(loop_, store_.read_block(location)));
+    const auto prefetched = prefetched_reads_.extract(id);
+    read.blocks.push_back(prefetched ? prefetched.mapped() : start_task(loop_, store_.read_block(location)));
   }
   return read;
 }

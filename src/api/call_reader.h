@@ -12,6 +12,11 @@ namespace callcap {
 // The segment, the stripe and the offset in it.
 std::map<BlockId, pb::BlockLocation> list_blocks(const pb::Manifest& manifest);
 
+using BlockReads = std::map<BlockId, Future<StatusOr<SharedBytes>>>;
+
+// Starts to read the first blocks of `manifest`, for a later CallReader. Runs on the event loop.
+BlockReads prefetch_blocks(EventLoop& loop, StoreClient& store, const pb::Manifest& manifest);
+
 // Reads and decodes the blocks of a call in parallel, a bounded distance ahead of its consumer. Its tasks run
 // on the event loop, one at a time. It may be constructed and destroyed on any thread, also with reads in
 // progress.
@@ -26,6 +31,9 @@ class CallReader {
 
   // With `signaling_only`, skips the slices that have no signaling.
   CallReader(EventLoop& loop, StoreClient& store, const pb::Manifest& manifest, bool signaling_only = false);
+
+  // The reader uses each of `reads` in place of its own first read of that block.
+  void adopt_reads(BlockReads reads) { prefetched_reads_ = std::move(reads); }
 
   bool is_finished() const {
     return has_failed_ || (unread_slices_.empty() && reads_.empty() && decodings_.empty());
@@ -61,6 +69,7 @@ class CallReader {
 
   EventLoop& loop_;
   StoreClient& store_;
+  BlockReads prefetched_reads_;
   std::deque<pb::Manifest> unread_slices_;  // Each holds only the fragment records of its slice.
   std::deque<SliceRead> reads_;
   size_t read_ahead_size_ = 0;

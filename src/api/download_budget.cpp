@@ -24,6 +24,11 @@ void DownloadBudget::release_reservation(size_t size) {
   grant_requests();
 }
 
+bool DownloadBudget::has_free_slot() {
+  const std::lock_guard lock(mutex_);
+  return queue_.empty() && count_ < options_.max_download_count;
+}
+
 size_t DownloadBudget::get_shared_size(size_t size) const {
   return size - std::min(size, options_.download_memory_allowance);
 }

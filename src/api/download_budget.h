@@ -19,6 +19,8 @@ class DownloadBudget {
   // A `size` above the whole shared size is granted while no other download uses any of that.
   bool reserve_memory(size_t size);
   void release_reservation(size_t size);
+  // True if no request waits, and another download can start.
+  bool has_free_slot();
 
  private:
   struct Request {

@@ -33,6 +33,7 @@ class Download {
                                                             std::string_view action, pb::Manifest manifest,
                                                             bool signaling_only, size_t writer_size = 0) {
     CallReader reader(request.backend.node.loop, request.backend.store, manifest, signaling_only);
+    if (request.prefetch) reader.adopt_reads(std::move(request.prefetch->blocks));
     const size_t reserved_size = reader.get_memory_estimate() + writer_size;
     if (!request.backend.download_budget.reserve_memory(reserved_size)) {
       return make_busy_error(
@@ -227,6 +228,14 @@ ApiResult download_dump(const ApiRequest& request, pb::Manifest manifest) {
                                             std::move(manifest), options.signaling_only));
   set_capture_body(response, download, options);
   return response;
+}
+
+bool is_plain_fetch(const ApiRequest& request) {
+  const HttpRequest& http = request.http;
+  const auto is_unset = [&](const char* name) { return !http.get_flag(name).value_or(true); };
+  return request.token.scope() >= pb::Token::MEDIA && is_unset("signaling_only") &&
+         is_unset("with_related") && http.get_flag("deduplicate").ok() && http.get_flag("no_payload").ok() &&
+         !http.parameters.contains("peer") && request.backend.download_budget.has_free_slot();
 }
 
 ApiResult download_withheld_packets(const ApiRequest& request, pb::Manifest manifest) {

@@ -2,6 +2,7 @@
 
 #include "api/api_server.h"
 #include "api/call_lookup.h"
+#include "api/call_reader.h"
 #include "api/cluster_metrics.h"
 #include "api/download_budget.h"
 #include "api/http_message.h"
@@ -51,6 +52,13 @@ struct ApiBackend {
   }
 };
 
+// What a fetch starts while its lookup is still running.
+struct DownloadPrefetch {
+  std::string manifest_id;
+  Future<Status> audit_status;  // Of the entry with the action "fetch" for `manifest_id`.
+  BlockReads blocks;
+};
+
 struct ApiRequest {
   ApiBackend& backend;
   const HttpRequest& http;
@@ -58,12 +66,15 @@ struct ApiRequest {
   std::string argument;  // The variable path segment without surrounding whitespace, if the route has one.
   Timestamp start_time = 0;  // Monotonic.
   std::string secret;        // Of `token`. Empty during a sign-in.
+  DownloadPrefetch* prefetch = nullptr;
 
   // It authenticates a request that has waited again.
   // The caller must not perform `action` if this fails. With `may_defer`, this node's disk suffices.
   Status write_audit_entry(std::string_view action, std::string_view subject, bool may_defer = false) const;
   // The same, on the event loop.
   Task<Status> append_audit_entry(std::string action, std::string subject, bool may_defer) const;
+  // Starts the audit entry and the first reads of a fetch of `preview`. Runs on the event loop.
+  DownloadPrefetch start_prefetch(pb::Manifest preview) const;
   // Resolves the parameters since, until, on and time_zone.
   StatusOr<TimeRange> get_time_range() const;
 };
@@ -77,6 +88,8 @@ ApiResult handle_call_request(const ApiRequest& request, CallHandler handler);
 
 ApiResult get_manifest(const ApiRequest& request, pb::Manifest manifest);
 ApiResult download_dump(const ApiRequest& request, pb::Manifest manifest);
+// True if download_dump will probably accept `request` at once, as a fetch of all packets of one call.
+bool is_plain_fetch(const ApiRequest& request);
 ApiResult download_withheld_packets(const ApiRequest& request, pb::Manifest manifest);
 ApiResult download_audio(const ApiRequest& request, pb::Manifest manifest);
 ApiResult list_dtmf_events(const ApiRequest& request, pb::Manifest manifest);

@@ -193,8 +193,12 @@ ApiResult handle_call_request(const ApiRequest& request, CallHandler handler) {
   const std::string identifier = parse_pasted_call_id(request.argument);
   ASSIGN_OR_RETURN(bool is_provisional, request.http.get_flag("provisional"));
   is_provisional &= handler == get_manifest || handler == get_messages || handler == download_dump;
+  std::optional<DownloadPrefetch> prefetch;
+  PreviewHandler start_prefetch;
+  if (handler == download_dump && is_plain_fetch(request))
+    start_prefetch = [&](pb::Manifest preview) { prefetch = request.start_prefetch(std::move(preview)); };
   StatusOr<CallLookupResult> lookup =
-      backend.run_on_loop([&] { return look_up_call(backend.index, identifier); });
+      backend.run_on_loop([&] { return look_up_call(backend.index, identifier, start_prefetch); });
   RETURN_IF_ERROR(to_unavailable(lookup.status()));
   std::vector<pb::Manifest>& manifests = lookup->manifests;
   if (manifests.empty() && !lookup->is_deleted) {
@@ -226,7 +230,9 @@ ApiResult handle_call_request(const ApiRequest& request, CallHandler handler) {
   skip_expired_blocks(manifest, std::bind_front(&ClusterClock::subtract_elapsed_time, &backend.node.clock));
   // A kept record supersedes its original only for the tracks that it lists.
   if (handler != keep_call) report_expired_media(manifest);
-  return handler(request, std::move(manifest));
+  ApiRequest continued_request = request;
+  if (prefetch) continued_request.prefetch = &*prefetch;
+  return handler(continued_request, std::move(manifest));
 }
 
 ApiResult get_manifest(const ApiRequest& request, pb::Manifest manifest) {

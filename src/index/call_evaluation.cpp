@@ -525,6 +525,31 @@ void list_unkept_records(const Call& call, EvaluatedCall& result) {
   }
 }
 
+// The next call reuses the memory while it is cached, and the event loop need not free it.
+void discard_details(EvaluatedCall& result) {
+  const pb::Manifest manifest = std::exchange(result.manifest, {});
+  result.manifest.set_state(manifest.state());
+  result.manifest.set_end(manifest.end());
+  if (!manifest.gaps().empty()) *result.manifest.add_gaps() = manifest.gaps(0);
+  result.search_entry = {};
+  result.call_records.clear();
+}
+
+std::optional<pb::Manifest> make_preview(const Call& call, Timestamp retention_horizon) {
+  std::set<Timestamp> starts;
+  for (const pb::Record* record : call.get_records(pb::Record::kSeal)) {
+    if (!is_final_seal(record) || record->seal().has_parent()) return std::nullopt;
+    starts.insert(record->seal().search_entry().call_start());
+  }
+  if (starts.size() != 1 ||
+      find_retention_start(call) < std::max(retention_horizon, find_restored_horizon(call)))
+    return std::nullopt;
+  pb::Manifest preview;
+  preview.set_id(format_manifest_id({*starts.begin(), call.get_root().id}));
+  for (const pb::Record* record : call.get_records(pb::Record::kFragment)) *preview.add_fragments() = *record;
+  return preview;
+}
+
 std::string truncate_coverage(const std::string& key, std::string_view values, Timestamp end) {
   std::string truncated;
   for (const std::string_view value : split_values(values)) {
@@ -586,6 +611,7 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
     for (const CallLeg& leg : call.legs) result.legs.push_back(make_leg_scope(leg));
     result.call_records = list_call_versions(call);
     result.search_leg_index = find_search_leg_index(call);
+    result.has_root_state = !call.get_root().states.empty();
     if (result.status.ok() && call.deletion_end != 0) {
       finish_deletion(call, eraser, result);
     } else if (result.status.ok()) {
@@ -614,25 +640,31 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
       evaluation.needs_coverage |= !result.is_final() && is_past_seal_timeout(call, result.end, coverage) &&
                                    (result.shards & ~coverage.requested_shards);
     }
+    if (scope == ManifestScope::kFinalCalls) discard_details(result);
     evaluation.calls.push_back(std::move(result));
   }
   std::ranges::move(erasures, std::back_inserter(evaluation.calls));
   return evaluation;
 }
 
-std::set<std::string> predict_coverage_keys(const RowSet& legs, const CoverageSnapshot& no_coverage) {
-  std::set<std::string> keys;
+LookupPrediction predict_lookup(const RowSet& legs, const CoverageSnapshot& no_coverage,
+                                Timestamp retention_horizon) {
+  LookupPrediction prediction;
   google::protobuf::Arena arena;
-  for (const Call& call : assemble_calls(parse_records(legs, arena))) {
+  const std::vector<const pb::Record*> records = parse_records(legs, arena);
+  const std::vector<Call> calls = assemble_calls(records);
+  for (const Call& call : calls) {
     std::set<std::string> nodes;
     for (const pb::Record* record : call.get_records(pb::Record::kSeal))
       nodes.merge(list_entry_nodes(record->seal().search_entry()));
     if (nodes.empty()) return {};
     nodes.merge(call.get_nodes());
     nodes.merge(select_sniffers(call, no_coverage, 0).nodes);
-    keys.merge(list_coverage_keys(call, nodes, no_coverage.time));
+    prediction.coverage_keys.merge(list_coverage_keys(call, nodes, no_coverage.time));
   }
-  return keys;
+  if (calls.size() == 1 && std::ranges::none_of(records, &pb::Record::has_deletion))
+    prediction.preview = make_preview(calls.front(), std::max(retention_horizon, legs.retention_horizon));
+  return prediction;
 }
 
 CoverageTimelines::CoverageTimelines(const RowSet& coverage_rows, const ClusterView& view) {

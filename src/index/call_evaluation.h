@@ -60,6 +60,7 @@ struct EvaluatedCall {
   std::vector<LegScope> legs;
   // The leg whose start is the search position until the seal: the root, once a node has published its state.
   size_t search_leg_index = 0;
+  bool has_root_state = false;  // A node has published a LegRecord of the root.
   std::set<std::string> nodes;
   ShardMask shards = 0;
   TimeRange record_range = {0, kMaxTimestamp};  // From Call::find_record_range.
@@ -99,8 +100,8 @@ struct CallEvaluation {
   std::shared_ptr<const OutageSummary> outage_summary;  // Set if the coverage of all sniffers was needed.
 };
 
-// With kFinalCalls, the manifest of a call that is not yet sealed has only its state, and a deleted call that
-// awaits erasure is a result too. kPossibleGaps is kAllCalls with Manifest.possible_gaps.
+// With kFinalCalls, a manifest has only its state, end and first gap, and a deleted call that awaits erasure
+// is a result too. kPossibleGaps is kAllCalls with Manifest.possible_gaps.
 enum class ManifestScope : uint8_t { kAllCalls, kFinalCalls, kPossibleGaps };
 
 // What a call record needs besides the manifest.
@@ -114,9 +115,16 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
                               Timestamp retention_horizon, ManifestScope scope = ManifestScope::kAllCalls,
                               const RecordContext& context = {});
 
-// Returns the coverage keys that evaluate_calls will probably request once the linked legs are read too, or
-// nothing unless all of `legs` are sealed roots, whose seals name the nodes of their other legs.
-// They include those that possible gaps need of the sniffers in `no_coverage`.
-std::set<std::string> predict_coverage_keys(const RowSet& legs, const CoverageSnapshot& no_coverage);
+// What evaluate_calls will probably need and find once the linked legs are read too.
+struct LookupPrediction {
+  std::set<std::string> coverage_keys;
+  // Set for one retained call with a final seal. It has only the id, and the fragment records of the root.
+  std::optional<pb::Manifest> preview;
+};
+
+// Predicts nothing unless all of `legs` are sealed roots, whose seals name the nodes of their other legs. The
+// keys include those that possible gaps need of the sniffers in `no_coverage`.
+LookupPrediction predict_lookup(const RowSet& legs, const CoverageSnapshot& no_coverage,
+                                Timestamp retention_horizon);
 
 }  // namespace callcap

@@ -18,8 +18,6 @@ constexpr size_t kMaxConcurrentCopyCount = 64;
 constexpr Duration kCopyTimeout = 20 * kSecond;
 // Each attempt uses space forever, so the replicas that stand in for the primary one wait 1 to 2 times this.
 constexpr Duration kStandbyDelay = 8 * kSecond;
-// A record that has just reached this replica is on a quorum after this time.
-constexpr Duration kReplicationDelay = 2 * kSecond;
 
 Task<Status> replace_with_copy(const BlockCopier& copy_block, StatusOr<pb::BlockLocation>& location) {
   location = co_await copy_block(*location);
@@ -94,7 +92,7 @@ Task<> CallKeeper::run_attempt(LegId leg, LegId root, Duration delay) {
   co_await sleep_for(context_.loop, delay);
   const Timestamp read_time = context_.clock.get_time();
   if (const Status status = co_await keep_late_records(leg); status.ok()) {
-    unsealed_legs_.remove_leg(leg, read_time - kReplicationDelay);
+    unsealed_legs_.remove_leg(leg, read_time);
   } else {
     spdlog::warn("cannot keep the late packets of a kept call yet: {}", get_message(status));
   }

@@ -94,12 +94,17 @@ class QuorumIndexClient : public IndexClient {
         lookup_reader_(context, quorum_, ManifestScope::kPossibleGaps) {}
 
   Task<StatusOr<std::vector<pb::Manifest>>> find_calls(std::string identifier) override {
+    return find_calls_with_preview(std::move(identifier), {});
+  }
+
+  Task<StatusOr<std::vector<pb::Manifest>>> find_calls_with_preview(std::string identifier,
+                                                                    PreviewHandler handle_preview) override {
     std::vector<EvaluatedCall> calls;
     if (const std::optional<ManifestId> id = parse_manifest_id(identifier)) {
-      CO_ASSIGN_OR_RETURN(calls, co_await read_calls({id->leg}, id->start));
+      CO_ASSIGN_OR_RETURN(calls, co_await read_calls_by_id(*id, handle_preview));
     }
     if (calls.empty()) {
-      CO_ASSIGN_OR_RETURN(calls, co_await read_calls_by_call_id(identifier));
+      CO_ASSIGN_OR_RETURN(calls, co_await read_calls_by_call_id(identifier, handle_preview));
     }
     if (const std::string original = unescape_call_id(identifier); original != identifier) {
       CO_ASSIGN_OR_RETURN(auto escaped_calls, co_await read_calls_by_call_id(original));
@@ -315,20 +320,34 @@ class QuorumIndexClient : public IndexClient {
     co_return co_await put_deleted_blocks(*this, std::move(blocks));
   }
 
-  Task<StatusOr<std::vector<EvaluatedCall>>> read_calls_by_call_id(std::string call_id) {
+  Task<StatusOr<std::vector<EvaluatedCall>>> read_calls_by_id(ManifestId id, PreviewHandler handle_preview) {
+    const std::vector<std::string> keys = {make_leg_key(id.leg)};
+    RowSet rows = co_await quorum_.read_keys(keys);
+    CO_RETURN_IF_ERROR(rows.failures.error);
+    // The row's call can be another use of the LegId.
+    const PreviewHandler handle_matching_preview = [&](pb::Manifest preview) {
+      if (handle_preview && preview.id() == format_manifest_id(id)) handle_preview(std::move(preview));
+    };
+    co_return co_await read_calls({id.leg}, id.start, std::move(rows), handle_matching_preview);
+  }
+
+  Task<StatusOr<std::vector<EvaluatedCall>>> read_calls_by_call_id(std::string call_id,
+                                                                   PreviewHandler handle_preview = {}) {
     RowSet rows = co_await lookup_reader_.read_call_id_rows(hash_call_id(call_id, context_.hash_key));
     CO_RETURN_IF_ERROR(rows.failures.error);
     std::vector<LegId> legs;
     for (const auto& [key, row] : rows.rows) legs.push_back(parse_leg_key(key));
-    co_return co_await read_calls(std::move(legs), std::nullopt, std::move(rows));
+    co_return co_await read_calls(std::move(legs), std::nullopt, std::move(rows), std::move(handle_preview));
   }
 
   // Returns the calls that have one of `legs`, at `time` if it is given.
   Task<StatusOr<std::vector<EvaluatedCall>>> read_calls(std::vector<LegId> legs,
                                                         std::optional<Timestamp> time,
-                                                        std::optional<RowSet> leg_rows = std::nullopt) {
-    CO_ASSIGN_OR_RETURN(std::vector<EvaluatedCall> calls,
-                        co_await lookup_reader_.read_calls(legs, std::move(leg_rows)));
+                                                        std::optional<RowSet> leg_rows = std::nullopt,
+                                                        PreviewHandler handle_preview = {}) {
+    CO_ASSIGN_OR_RETURN(
+        std::vector<EvaluatedCall> calls,
+        co_await lookup_reader_.read_calls(legs, std::move(leg_rows), std::move(handle_preview)));
     std::erase_if(calls, [&](const EvaluatedCall& call) {
       return std::ranges::none_of(call.legs, [&](const LegScope& leg) {
         return std::ranges::count(legs, leg.id) &&

@@ -60,12 +60,22 @@ struct NodeCoverage {
   bool has_only_media = false;      // It has carried calls, and none of their SIP.
 };
 
+// Takes a manifest with only the id and some fragment records of a sealed call, before its lookup has
+// finished.
+using PreviewHandler = std::function<void(pb::Manifest)>;
+
 // Reads and modifies the index with quorums. Used on the event loop only. A missing quorum gives Unavailable,
 // with the names of the nodes that did not answer.
 class IndexClient : public Catalog {
  public:
   // `identifier` is the Call-ID of any leg, or a manifest id. Returns every matching call, oldest first.
   virtual Task<StatusOr<std::vector<pb::Manifest>>> find_calls(std::string identifier) = 0;
+  // As find_calls. Calls `handle_preview`, if that is set, once the first read shows that the result will
+  // probably be one sealed call.
+  virtual Task<StatusOr<std::vector<pb::Manifest>>> find_calls_with_preview(
+      std::string identifier, PreviewHandler /*handle_preview*/) {
+    return find_calls(std::move(identifier));
+  }
   // True if the call `id`, which find_calls does not return, was deleted.
   virtual Task<StatusOr<bool>> is_call_deleted(ManifestId id) = 0;
   // Returns the withheld packets that may be the call's, as fragment records.

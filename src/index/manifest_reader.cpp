@@ -115,18 +115,22 @@ Task<RowSet> ManifestReader::read_linked_legs(std::vector<std::string> keys, std
   co_return legs;
 }
 
-Task<StatusOr<std::vector<EvaluatedCall>>> ManifestReader::read_calls(std::vector<LegId> legs,
-                                                                      std::optional<RowSet> leg_rows) {
+Task<StatusOr<std::vector<EvaluatedCall>>> ManifestReader::read_calls(
+    std::vector<LegId> legs, std::optional<RowSet> leg_rows,
+    std::function<void(pb::Manifest)> handle_preview) {
   CoverageSnapshot no_coverage{.time = context_.clock.get_time(), .outage_summaries = outage_summaries_};
   // With the names of the sniffers, one read of coverage suffices.
   if (scope_ == ManifestScope::kPossibleGaps)
     no_coverage.timelines = CoverageTimelines({}, *context_.membership.get_view());
-  std::set<std::string> coverage_keys;
+  LookupPrediction prediction;
   if (leg_rows) {
-    coverage_keys = co_await run_in_worker(context_.loop, WorkerPool::kQuery,
-                                           [&] { return predict_coverage_keys(*leg_rows, no_coverage); });
+    prediction = co_await run_in_worker(context_.loop, WorkerPool::kQuery, [&] {
+      return predict_lookup(*leg_rows, no_coverage, context_.get_retention_horizon());
+    });
   }
-  if (coverage_keys.empty()) co_return co_await read_calls(std::move(legs), no_coverage, std::move(leg_rows));
+  if (prediction.coverage_keys.empty())
+    co_return co_await read_calls(std::move(legs), no_coverage, std::move(leg_rows));
+  if (prediction.preview && handle_preview) handle_preview(*std::move(prediction.preview));
 
   // The linked legs are then read only once, after the coverage.
   for (const auto& [key, row] : leg_rows->rows)
@@ -134,7 +138,7 @@ Task<StatusOr<std::vector<EvaluatedCall>>> ManifestReader::read_calls(std::vecto
   ShardMask shards = 0;
   for (const LegId& leg : legs) shards |= get_leg_shard(leg);
   CO_ASSIGN_OR_RETURN(const CoverageSnapshot coverage,
-                      co_await read_coverage(std::move(coverage_keys), shards));
+                      co_await read_coverage(std::move(prediction.coverage_keys), shards));
   co_return co_await read_calls(std::move(legs), coverage);
 }
 

@@ -22,8 +22,10 @@ class ManifestReader {
   Task<StatusOr<std::vector<EvaluatedCall>>> read_calls(std::vector<LegId> legs,
                                                         const CoverageSnapshot& known_coverage,
                                                         std::optional<RowSet> leg_rows = std::nullopt);
-  Task<StatusOr<std::vector<EvaluatedCall>>> read_calls(std::vector<LegId> legs,
-                                                        std::optional<RowSet> leg_rows = std::nullopt);
+  // Passes LookupPrediction::preview of `leg_rows` to `handle_preview`, if both are set.
+  Task<StatusOr<std::vector<EvaluatedCall>>> read_calls(
+      std::vector<LegId> legs, std::optional<RowSet> leg_rows = std::nullopt,
+      std::function<void(pb::Manifest)> handle_preview = {});
 
   // Returns the rows of the legs with one Call-ID.
   Task<RowSet> read_call_id_rows(uint64_t call_id_hash);

@@ -1,5 +1,7 @@
 #include "index/quorum_client.h"
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 #include <fmt/format.h>
 
 #include "index/deletion_log.h"
@@ -21,11 +23,20 @@ constexpr Duration kSettledQuorumTimeout = 20 * kMillisecond;
 // How long a write waits for the third replica, beyond the round trip to its site, before it needs witnesses.
 constexpr Duration kLastReplicaTimeout = 10 * kMillisecond;
 constexpr Duration kCatchUpRetryDelay = 200 * kMillisecond;
+// How long a hedged read waits for its first replicas, beyond the round trip to their sites.
+constexpr Duration kHedgeDelay = 100 * kMillisecond;
 
 template <typename Response>
-Task<std::pair<std::string, StatusOr<Response>>> label_response(std::string node,
-                                                                Task<StatusOr<Response>> response) {
-  co_return std::pair(std::move(node), co_await response);
+struct ReplicaResponse {
+  std::string node;
+  ShardMask requested_shards = 0;
+  StatusOr<Response> response;
+};
+
+template <typename Response>
+Task<ReplicaResponse<Response>> label_response(std::string node, ShardMask requested_shards,
+                                               Task<StatusOr<Response>> response) {
+  co_return ReplicaResponse<Response>{std::move(node), requested_shards, co_await response};
 }
 
 ShardMask get_target_shards(std::string_view key, ShardMask coverage_shards) {
@@ -44,15 +55,23 @@ Status make_quorum_error(const ShardLayout& layout, ShardMask failed_shards,
   return absl::UnavailableError(fmt::format("no quorum of index replicas ({})", fmt::join(messages, "; ")));
 }
 
-// `copies` are the canonical values of each answering replica.
-MergedRow merge_copies(const std::string& key, const std::vector<std::string_view>& copies) {
-  if (std::ranges::count(copies, copies.front()) == std::ssize(copies))
-    return {.values = std::string(copies.front())};
+// Takes the values of `rows`, the canonical copies of one row. The rest of `copy_count` answers lack the row.
+MergedRow merge_copies(std::span<pb::Row* const> rows, size_t copy_count) {
+  MergedRow row{.is_oversized = std::ranges::any_of(rows, &pb::Row::is_oversized)};
+  for (pb::Row* copy : rows) {
+    if (std::ranges::count(row.copies, copy->values()) == 0)
+      row.copies.push_back(std::move(*copy->mutable_values()));
+  }
+  if (rows.size() < copy_count && std::ranges::count(row.copies, "") == 0) row.copies.emplace_back();
+  if (row.copies.size() == 1) {
+    row.values = std::move(std::exchange(row.copies, {}).front());
+    return row;
+  }
   std::string concatenated;
-  for (const std::string_view copy : copies) concatenated += copy;
-  MergedRow row{.values = merge_values(key, concatenated), .copies = {copies.begin(), copies.end()}};
+  for (const std::string& copy : row.copies) concatenated += copy;
+  row.values = merge_values(rows.front()->key(), concatenated);
   std::string common = row.values;
-  for (const std::string_view copy : copies) common = subtract_values(common, subtract_values(common, copy));
+  for (const std::string& copy : row.copies) common = subtract_values(common, subtract_values(common, copy));
   row.unreplicated_values = subtract_values(row.values, common);
   return row;
 }
@@ -121,7 +140,15 @@ struct QuorumClient::Answers {
   ShardMask settled_shards = 0;
   std::shared_ptr<const ShardLayout> layout;
   ShardLayout::NodeShards answering_nodes;  // With all their shards.
-  TaskGroup<std::pair<std::string, StatusOr<Response>>> requests;
+  TaskGroup<ReplicaResponse<Response>> requests;
+
+  // Returns the shards of which a replica has not answered.
+  ShardMask find_incomplete_shards() const {
+    ShardMask shards = 0;
+    for (const auto& [node, node_shards] : layout->node_shards)
+      shards |= answering_nodes.contains(node) ? 0 : node_shards;
+    return shards;
+  }
 };
 
 template <typename Request, typename Response, typename MakeRequest>
@@ -136,28 +163,55 @@ Task<QuorumClient::Answers<Response>> QuorumClient::query_replicas(RpcMethod<Req
   const ShardMask requested_shards = std::exchange(shards, shards & ~answers.failures.shards);
   auto& group = answers.requests;
   std::map<std::string, std::string> problems;
-  for (const auto& [node, node_shards] : layout->node_shards) {
-    if (!(node_shards & shards)) continue;
-    Request request = make_request(node_shards & shards);
-    request.set_epoch(layout->map.epoch());
-    group.add_task(label_response(node, context_.peers.call_rpc(node, method, request, kIndexRpcTimeout)));
-    problems[node] = node + ": no answer";
+  const auto send_requests = [&](const ShardLayout::NodeShards& node_shards, ShardMask needed_shards) {
+    for (const auto& [node, candidate_shards] : node_shards) {
+      if (!(candidate_shards & needed_shards)) continue;
+      Request request = make_request(candidate_shards & needed_shards);
+      request.set_epoch(layout->map.epoch());
+      group.add_task(label_response(node, candidate_shards & needed_shards,
+                                    context_.peers.call_rpc(node, method, request, kIndexRpcTimeout)));
+      problems.try_emplace(node, node + ": no answer");
+    }
+  };
+  const ShardMask available_shards = shards & get_available_shards(*layout);
+  ShardLayout::NodeShards spare_shards;  // Those for which each node is asked at `hedge_time`.
+  Timestamp hedge_time = kMaxTimestamp;
+  Timestamp hedge_end = 0;  // When the answers of those nodes are expected.
+  if (hedges_reads_ && std::is_same_v<Request, pb::ReadRowsRequest>) {
+    ShardLayout::NodeShards first_shards = select_nearest_quorums(*layout, available_shards);
+    hedge_time = start + find_longest_round_trip(first_shards) + kHedgeDelay;
+    for (const auto& [node, node_shards] : layout->node_shards) {
+      first_shards[node] |= node_shards & ~available_shards;
+      spare_shards[node] = node_shards & ~first_shards[node];
+    }
+    send_requests(first_shards, shards);
+  } else {
+    send_requests(layout->node_shards, shards);
   }
 
   QuorumCounter answered(*layout);
   QuorumCounter settled(*layout);
   QuorumCounter reachable(*layout);
   const QuorumCounter& awaited = std::is_same_v<Request, pb::ReadRowsRequest> ? settled : answered;
-  const ShardMask available_shards = shards & get_available_shards(*layout);
   Timestamp deadline = context_.loop.get_monotonic_time() + 2 * kIndexRpcTimeout;
   while (shards & ~awaited.get_quorum_shards()) {
     const Timestamp now = context_.loop.get_monotonic_time();
+    if (now >= hedge_time) {
+      send_requests(spare_shards, shards & ~awaited.get_quorum_shards());
+      hedge_time = kMaxTimestamp;
+      hedge_end = now + find_longest_round_trip(spare_shards);
+    }
     if (!(available_shards & ~answered.get_quorum_shards()))
-      deadline = std::min(deadline, now + suspected_node_timeout_);
-    if (!(shards & ~answered.get_quorum_shards())) deadline = std::min(deadline, now + kSettledQuorumTimeout);
-    auto next = co_await group.take_next(deadline - now);
-    if (!next) break;
-    auto& [node, response] = *next;
+      deadline = std::min(deadline, std::max(now, hedge_end) + suspected_node_timeout_);
+    if (!(shards & ~answered.get_quorum_shards()))
+      deadline = std::min(deadline, std::max(now, hedge_end) + kSettledQuorumTimeout);
+    auto next = co_await group.take_next(std::min(deadline, hedge_time) - now);
+    if (!next && hedge_time >= deadline) break;
+    const bool is_sufficient = next && next->response.ok() && next->response->state().is_settled() &&
+                               !(next->requested_shards & ~next->response->state().current_shards());
+    if (!is_sufficient && hedge_time != kMaxTimestamp) hedge_time = now;
+    if (!next) continue;
+    auto& [node, requested, response] = *next;
     problems[node] = response.ok() ? node + ": catching up" : get_message(response.status());
     if (!response.ok()) continue;
     record_write_mark(context_, node, response->state());
@@ -165,7 +219,6 @@ Task<QuorumClient::Answers<Response>> QuorumClient::query_replicas(RpcMethod<Req
       layouts_.update_layout(response->state().shard_map());
       co_return co_await query_replicas(method, requested_shards, std::move(make_request));
     }
-    const ShardMask requested = layout->get_shards(node) & shards;
     const ShardMask counted = requested & response->state().current_shards();
     if (counted == requested) problems.erase(node);
     reachable.add_replica(requested);
@@ -191,21 +244,19 @@ RowSet QuorumClient::merge_answers(Answers<pb::ReadRowsResponse> answers) {
   RowSet result{.failures = answers.failures,
                 .settled_shards = answers.settled_shards,
                 .retention_horizon = find_retention_horizon(answers.responses)};
-  std::map<std::string, std::vector<const pb::Row*>> copies_by_key;
-  for (const auto& [shards, response] : answers.responses) {
+  absl::flat_hash_map<std::string_view, absl::InlinedVector<pb::Row*, 3>> copies_by_key;
+  for (auto& [shards, response] : answers.responses) {
     if (shards != 0) keep_first_bound(result.next_key, response.next_key());
-    for (const pb::Row& row : response.rows()) {
+    for (pb::Row& row : *response.mutable_rows()) {
       if (get_row_shards(row.key()) & shards) copies_by_key[row.key()].push_back(&row);
     }
   }
   for (const auto& [key, rows] : copies_by_key) {
-    if (!result.next_key.empty() && key >= result.next_key) break;
+    if (!result.next_key.empty() && key >= result.next_key) continue;
     const ShardMask row_shards = get_row_shards(key);
-    std::vector<std::string_view> copies(std::ranges::count_if(
-        answers.responses, [&](const auto& answer) { return answer.first & row_shards; }));
-    std::ranges::transform(rows, copies.begin(), &pb::Row::values);
-    MergedRow& merged = result.rows[key] = merge_copies(key, copies);
-    merged.is_oversized = std::ranges::any_of(rows, &pb::Row::is_oversized);
+    const size_t copy_count = std::ranges::count_if(
+        answers.responses, [&](const auto& answer) { return answer.first & row_shards; });
+    result.rows.emplace(key, merge_copies(rows, copy_count));
   }
   return result;
 }
@@ -256,12 +307,8 @@ Task<ShardFailures> QuorumClient::write_rows(std::vector<pb::Row> rows, ShardMas
   ShardMask shards = 0;
   for (const pb::Row& row : rows) shards |= get_target_shards(row.key(), coverage_shards);
   auto answers = co_await send_rows(rows, shards, /*awaits_witnesses=*/false);
-  // The rows are sent again, because a replica can have restarted on an earlier disk since it answered.
-  const ShardMask unwitnessed = co_await find_unwitnessed_shards(answers, shards & ~answers.failures.shards);
-  if (unwitnessed != 0) {
-    const auto witnessed = co_await send_rows(rows, unwitnessed, /*awaits_witnesses=*/true);
-    answers.failures.add_failures(witnessed.failures);
-  }
+  ShardMask unwitnessed = co_await find_unwitnessed_shards(answers, shards & ~answers.failures.shards);
+  if (unwitnessed != 0) unwitnessed = co_await wait_for_witnesses(answers, rows, unwitnessed);
   std::vector<pb::DeletionLogEntry> entries;
   for (const pb::Row& row : rows) {
     if (get_row_shards(row.key()) & answers.failures.shards) continue;
@@ -307,12 +354,11 @@ Task<ShardMask> QuorumClient::find_unwitnessed_shards(Answers<pb::WriteRowsRespo
                                                       ShardMask shards) {
   const Timestamp start = context_.loop.get_monotonic_time();
   while (true) {
-    ShardMask incomplete_shards = 0;
+    const ShardMask incomplete_shards = shards & answers.find_incomplete_shards();
     bool is_answer_expected = true;
     Duration round_trip = 0;
     for (const auto& [node, node_shards] : answers.layout->node_shards) {
       if (!(node_shards & shards) || answers.answering_nodes.contains(node)) continue;
-      incomplete_shards |= node_shards & shards;
       is_answer_expected &= !context_.peers.is_suspected(node);
       round_trip = std::max(round_trip, context_.peers.get_site_round_trip(node));
     }
@@ -321,8 +367,33 @@ Task<ShardMask> QuorumClient::find_unwitnessed_shards(Answers<pb::WriteRowsRespo
         is_answer_expected ? start + round_trip + kLastReplicaTimeout - context_.loop.get_monotonic_time()
                            : 0);
     if (!next) co_return incomplete_shards;
-    if (next->second.ok()) answers.answering_nodes[next->first] = answers.layout->get_shards(next->first);
+    if (next->response.ok()) answers.answering_nodes[next->node] = answers.layout->get_shards(next->node);
   }
+}
+
+Task<ShardMask> QuorumClient::wait_for_witnesses(Answers<pb::WriteRowsResponse>& answers,
+                                                 const std::vector<pb::Row>& rows, ShardMask shards) {
+  // The rows are sent again, because a replica can have restarted on an earlier disk since it answered. The
+  // result has no node, and has the shards that failed.
+  const auto send_again = [](QuorumClient client, std::vector<pb::Row> own_rows,
+                             ShardMask own_shards) -> Task<ReplicaResponse<pb::WriteRowsResponse>> {
+    const auto witnessed = co_await client.send_rows(own_rows, own_shards, /*awaits_witnesses=*/true);
+    ReplicaResponse<pb::WriteRowsResponse> result{"", witnessed.failures.shards, pb::WriteRowsResponse()};
+    if (result.requested_shards != 0) result.response = witnessed.failures.error;
+    co_return result;
+  };
+  answers.requests.add_task(send_again(*this, rows, shards));
+  while (shards != 0) {
+    const auto [node, node_shards, response] = *co_await answers.requests.take_next();
+    if (node.empty()) {
+      if (node_shards & shards) answers.failures.add_failures({node_shards & shards, response.status()});
+      last_failed_shards_ |= node_shards & shards;
+      break;
+    }
+    if (response.ok()) answers.answering_nodes[node] = answers.layout->get_shards(node);
+    shards &= answers.find_incomplete_shards();
+  }
+  co_return shards;
 }
 
 Task<StatusOr<pb::SearchResponse>> QuorumClient::search_calls(pb::SearchRequest request) {
@@ -381,6 +452,39 @@ QuorumClient QuorumClient::limit_write_time(Timestamp deadline) const {
   QuorumClient client = *this;
   client.write_deadline_ = deadline;
   return client;
+}
+
+QuorumClient QuorumClient::hedge_reads() const {
+  QuorumClient client = *this;
+  client.hedges_reads_ = true;
+  return client;
+}
+
+// Among equally near nodes, each starts with itself and continues in the order of names, which spreads reads.
+ShardLayout::NodeShards QuorumClient::select_nearest_quorums(const ShardLayout& layout,
+                                                             ShardMask shards) const {
+  std::vector<std::tuple<Duration, bool, std::string_view>> nodes;
+  for (const auto& [node, node_shards] : layout.node_shards) {
+    if (!context_.peers.is_suspected(node))
+      nodes.emplace_back(context_.peers.get_site_round_trip(node), node < context_.name, node);
+  }
+  std::ranges::sort(nodes);
+  ShardLayout::NodeShards selected;
+  QuorumCounter counter(layout);
+  for (const auto& [round_trip, precedes_self, node] : nodes) {
+    const ShardMask node_shards = layout.get_shards(node) & shards & ~counter.get_quorum_shards();
+    counter.add_replica(node_shards);
+    selected.emplace(node, node_shards);
+  }
+  return selected;
+}
+
+Duration QuorumClient::find_longest_round_trip(const ShardLayout::NodeShards& node_shards) const {
+  Duration round_trip = 0;
+  for (const auto& [node, shards] : node_shards) {
+    if (shards != 0) round_trip = std::max(round_trip, context_.peers.get_site_round_trip(node));
+  }
+  return round_trip;
 }
 
 ShardMask QuorumClient::get_available_shards(const ShardLayout& layout) const {

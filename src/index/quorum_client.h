@@ -23,7 +23,7 @@ struct MergedRow {
   std::string values;
   // Those of `values` that an answering replica lacks. Write them back before an answer relies on them.
   std::string unreplicated_values;
-  std::vector<std::string> copies;  // Of each answering replica, if they differ.
+  std::vector<std::string> copies;  // The distinct ones of the answering replicas, if they differ.
   bool is_oversized = false;
   RangeSet lost_times;  // Set by read_keys: the row may lack the records that were written then.
 };
@@ -83,6 +83,9 @@ class QuorumClient {
   const ShardFailures& get_session_failures() const { return *session_failures_; }
   // Returns a client whose writes the replicas refuse after the cluster time `deadline`.
   QuorumClient limit_write_time(Timestamp deadline) const;
+  // Returns a client that reads rows from the two nearest replicas, and asks the third only if one of them is
+  // slow or does not count.
+  QuorumClient hedge_reads() const;
 
  private:
   template <typename Response>
@@ -97,6 +100,13 @@ class QuorumClient {
   bool are_witnesses_required();
   // Waits briefly for the last replicas. Returns those of `shards` whose write then needs witnesses.
   Task<ShardMask> find_unwitnessed_shards(Answers<pb::WriteRowsResponse>& answers, ShardMask shards);
+  // Waits until the write of each of `shards` has witnesses, or the answer of its last replica. Returns the
+  // shards without that answer.
+  Task<ShardMask> wait_for_witnesses(Answers<pb::WriteRowsResponse>& answers,
+                                     const std::vector<pb::Row>& rows, ShardMask shards);
+  // Returns, by node, the shards among `shards` for which a hedged read asks it first.
+  ShardLayout::NodeShards select_nearest_quorums(const ShardLayout& layout, ShardMask shards) const;
+  Duration find_longest_round_trip(const ShardLayout::NodeShards& node_shards) const;
   ShardMask get_available_shards(const ShardLayout& layout) const;
   static RowSet merge_answers(Answers<pb::ReadRowsResponse> answers);
 
@@ -105,6 +115,7 @@ class QuorumClient {
   Duration catch_up_timeout_;
   ShardLayoutCache layouts_;
   Timestamp write_deadline_ = 0;
+  bool hedges_reads_ = false;
   ShardMask last_failed_shards_ = 0;
   std::optional<ShardFailures> session_failures_;
   std::shared_ptr<const ClusterView> checked_view_;

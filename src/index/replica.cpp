@@ -16,6 +16,8 @@ namespace {
 
 constexpr size_t kMaxQueuedSize = size_t{256} << 20;
 constexpr Duration kRetryDelay = kSecond;
+// Half of the query threads.
+constexpr size_t kMaxRunningScanCount = 8;
 // A copied row leaves the write buffer within this time.
 constexpr Duration kMaxStoreDelay = 10 * kMinute;
 // Bounds the growth of the tables while a shard cannot catch up.
@@ -125,20 +127,30 @@ Task<std::invoke_result_t<Function>> Replica::answer_query(uint64_t request_epoc
   co_return response;
 }
 
+template <typename Result>
+Task<Result> Replica::run_scan(Task<Result> scan) {
+  co_await scan_finished_.wait_until([this] { return running_scan_count_ < kMaxRunningScanCount; });
+  ++running_scan_count_;
+  Result result = co_await scan;
+  --running_scan_count_;
+  scan_finished_.notify_all();
+  co_return result;
+}
+
 Task<StatusOr<pb::SearchResponse>> Replica::answer_search(pb::SearchRequest request) {
   if (request.first_position().size() != kSearchPositionSize)
     co_return absl::InvalidArgumentError("malformed search position");
   pb::ReplicaState state = make_state(request.epoch());
   // A call moves from the unsealed legs to the table, so this order misses none.
-  std::vector<std::string> unsealed_positions = co_await run_in_worker(
-      context_.loop, WorkerPool::kQuery, [&] { return rows_.get_unsealed_legs().find_positions(request); });
+  std::vector<std::string> unsealed_positions = co_await run_scan(run_in_worker(
+      context_.loop, WorkerPool::kQuery, [&] { return rows_.get_unsealed_legs().find_positions(request); }));
   std::vector<Task<StatusOr<pb::SearchResponse>>> searches;
   for (const SearchPart part : list_search_parts(request)) {
-    searches.push_back(answer_query(request.epoch(), WorkerPool::kQuery,
-                                    [this, request, part, positions = std::exchange(unsealed_positions, {})] {
-                                      return rows_.search_calls(request, part, positions,
-                                                                context_.clock.get_time());
-                                    }));
+    searches.push_back(run_scan(
+        answer_query(request.epoch(), WorkerPool::kQuery,
+                     [this, request, part, positions = std::exchange(unsealed_positions, {})] {
+                       return rows_.search_calls(request, part, positions, context_.clock.get_time());
+                     })));
   }
   std::vector<pb::SearchResponse> responses;
   for (StatusOr<pb::SearchResponse>& response : co_await wait_for_all(context_.loop, std::move(searches))) {
@@ -172,7 +184,7 @@ Task<StatusOr<pb::ReadRollupsResponse>> Replica::answer_rollups(pb::ReadRollupsR
     });
   };
   std::vector<Task<Status>> parts;
-  while (parts.size() < kPartCount) parts.push_back(scan_part(parts.size()));
+  while (parts.size() < kPartCount) parts.push_back(run_scan(scan_part(parts.size())));
   const std::vector<Status> statuses = co_await wait_for_all(context_.loop, std::move(parts));
   CO_ASSIGN_OR_RETURN(
       auto response,
@@ -214,8 +226,9 @@ Task<StatusOr<pb::ReadCallRecordsResponse>> Replica::answer_call_records(pb::Rea
   request.set_shards(request.shards() & current_shards_);
   CO_RETURN_IF_ERROR(co_await raise_export_fences(request.shards(), request.fence()));
   CO_ASSIGN_OR_RETURN(pb::ReadCallRecordsResponse response,
-                      co_await answer_query(request.epoch(), WorkerPool::kQuery,
-                                            [&] { return rows_.get_call_table().read_records(request); }));
+                      co_await run_scan(answer_query(request.epoch(), WorkerPool::kQuery, [&] {
+                        return rows_.get_call_table().read_records(request);
+                      })));
   response.mutable_state()->set_current_shards(response.state().current_shards() & request.shards());
   co_return response;
 }

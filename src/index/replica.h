@@ -90,6 +90,9 @@ class Replica {
                                                     Function function);
   template <typename Function>
   Task<std::invoke_result_t<Function>> run_between_maintenance_steps(Function function);
+  // Runs `scan`, which occupies one query thread, once enough of them stay free for reads and evaluations.
+  template <typename Result>
+  Task<Result> run_scan(Task<Result> scan);
   void reset_progress();
   Task<> quarantine_corrupt_tables();
   Task<Status> run_salvage_step();
@@ -134,6 +137,9 @@ class Replica {
   Timestamp last_tick_time_ = 0;
   Timestamp last_copy_time_ = context_.loop.get_monotonic_time();  // When a shard was last being copied.
   Timestamp last_interruption_time_ = 0;
+
+  size_t running_scan_count_ = 0;
+  Condition scan_finished_{context_.loop};
 
   std::vector<std::string> queued_batches_;
   size_t queued_size_ = 0;

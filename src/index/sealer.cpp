@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/time_units.h"
+#include "cluster/registration.h"
 #include "index/ticks.h"
 #include "manifest/timeouts.h"
 
@@ -17,7 +18,10 @@ constexpr Duration kKeepRetryDelay = 10 * kSecond;
 constexpr Duration kErasureRetryDelay = 10 * kSecond;
 // Below kTailDuration, so that a call that ends directly after one check is checked again in time.
 constexpr Duration kOpenCallCheckInterval = 30 * kSecond;
-constexpr Duration kPromisedSealDelay = 60 * kSecond;
+// The replicas of the root leg check the call meanwhile.
+constexpr Duration kChildLegCheckInterval = 5 * kMinute;
+// Reading a call again costs about as much as reading the coverage of this many sniffers.
+constexpr size_t kCoverageRowCountPerLeg = 16;
 constexpr size_t kBatchLegCount = 128;
 constexpr size_t kConcurrentBatchCount = 4;
 
@@ -28,7 +32,7 @@ Sealer::Sealer(NodeContext& context, Replica& replica, Replication& replication)
       replica_(replica),
       replication_(replication),
       unsealed_legs_(replica.get_store().get_unsealed_legs()),
-      quorum_(context, kSuspectedNodeTimeout),
+      quorum_(QuorumClient(context, kSuspectedNodeTimeout).hedge_reads()),
       reader_(context, quorum_, ManifestScope::kFinalCalls),
       filter_(replica.get_store()),
       keeper_(context, quorum_, unsealed_legs_) {}
@@ -36,13 +40,13 @@ Sealer::Sealer(NodeContext& context, Replica& replica, Replication& replication)
 Task<> Sealer::seal_continuously() {
   while (true) {
     co_await sleep_until_tick(context_, kReplicaTick);
-    co_await seal_due_calls();
+    for (bool has_more = true; has_more;) has_more = co_await seal_due_calls();
     const Timestamp now = context_.clock.get_time();
     max_delays_.erase(max_delays_.begin(), max_delays_.lower_bound((now - kMinute) / kSecond));
   }
 }
 
-Task<> Sealer::seal_due_calls() {
+Task<bool> Sealer::seal_due_calls() {
   const ShardMask primary_shards = replication_.get_primary_shards();
   const ShardMask shards = replica_.get_current_shards();
   const SealFilter::Selection selection = co_await run_in_worker(context_.loop, WorkerPool::kIndex, [&] {
@@ -50,22 +54,24 @@ Task<> Sealer::seal_due_calls() {
     return filter_.select_legs(unsealed_legs_.find_due_legs(now, shards, primary_shards), now);
   });
   const std::vector<LegId>& legs = selection.legs;
-  if (legs.empty()) co_return;
+  if (legs.empty()) co_return selection.has_more;
   StatusOr<CoverageSnapshot> coverage = co_await read_recent_coverage(selection);
-  if (!coverage.ok()) co_return schedule_retries(legs);
+  if (!coverage.ok()) {
+    schedule_retries(legs);
+    co_return false;
+  }
   coverage->erasure_horizon = erasure_horizon_;
 
   TaskGroup<Status> batches(context_.loop);
-  // A batch is read again if any of its calls has a further node.
-  const auto known_end = legs.begin() + selection.known_leg_count;
+  Status status;
   for (auto first = legs.begin(); first != legs.end();) {
-    const auto last =
-        first + std::min<size_t>(kBatchLegCount, (first < known_end ? known_end : legs.end()) - first);
+    const auto last = first + std::min<size_t>(kBatchLegCount, legs.end() - first);
     batches.add_task(seal_legs({first, last}, *coverage));
     first = last;
-    if (batches.get_pending_count() == kConcurrentBatchCount) co_await batches.take_next();
+    if (batches.get_pending_count() == kConcurrentBatchCount) status.Update(*co_await batches.take_next());
   }
-  while (batches.get_pending_count() > 0) co_await batches.take_next();
+  while (batches.get_pending_count() > 0) status.Update(*co_await batches.take_next());
+  co_return status.ok() && selection.has_more;
 }
 
 // Runs beside the sealing rounds, so that a shard without a quorum delays none of them.
@@ -88,13 +94,26 @@ Task<> Sealer::update_complete_time() {
   is_updating_complete_time_ = false;
 }
 
-// The first read of a call with further nodes names the coverage that it needs.
+// A batch is read again if any of its calls has a further node, so all sniffers count unless they cost more.
+std::set<std::string> Sealer::list_coverage_nodes(const SealFilter::Selection& selection,
+                                                  Timestamp now) const {
+  std::set<std::string> nodes = selection.nodes;
+  const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
+  const int max_node_count = 2 * nodes.size() + kCoverageRowCountPerLeg * selection.legs.size();
+  if (!selection.may_lack_nodes || view->get_nodes().size() > max_node_count) return nodes;
+  for (const pb::NodeInfo& node : view->get_nodes()) {
+    if (get_sniffer_range(node).value_or(TimeRange()).end > now - kInactivityTimeout)
+      nodes.insert(node.name());
+  }
+  return nodes;
+}
+
 Task<StatusOr<CoverageSnapshot>> Sealer::read_recent_coverage(const SealFilter::Selection& selection) {
   const Timestamp now = context_.clock.get_time();
-  if (selection.nodes.empty()) co_return CoverageSnapshot{.time = now};
   std::set<std::string> keys;
-  for (const std::string& node : selection.nodes)
+  for (const std::string& node : list_coverage_nodes(selection, now))
     std::ranges::move(list_recent_coverage_keys(node, now), std::inserter(keys, keys.end()));
+  if (keys.empty()) co_return CoverageSnapshot{.time = now};
   ShardMask shards = selection.has_uncovered_leg ? kAllShards : 0;
   for (const LegId& leg : selection.legs) shards |= get_leg_shard(leg);
   CO_ASSIGN_OR_RETURN(CoverageSnapshot coverage, co_await reader_.read_coverage(std::move(keys), shards));
@@ -130,9 +149,8 @@ Task<Status> Sealer::seal_legs(std::vector<LegId> legs, const CoverageSnapshot& 
       unsealed_legs_.set_due_time(leg, schedule_call(leg, *call->second));
     } else if (awaiting_legs.contains(leg)) {
       unsealed_legs_.set_due_time(leg, context_.clock.get_time() + kErasureRetryDelay);
-    } else {
-      // The quorum that was read may lack a record that has only just reached this replica.
-      unsealed_legs_.remove_leg(leg, coverage.time - kRetryDelay);
+    } else if (!unsealed_legs_.remove_leg(leg, coverage.time)) {
+      unsealed_legs_.set_due_time(leg, context_.clock.get_time() + kRetryDelay);
     }
   }
   co_return absl::OkStatus();
@@ -162,15 +180,17 @@ Timestamp Sealer::schedule_call(const LegId& leg, const EvaluatedCall& call) {
     return now + kKeepRetryDelay;
   }
   if (!call.end.is_open) {
-    filter_.add_ended_call(leg, call.end.time, call.nodes, call.shards);
-    return call.end.time + kTailDuration;
+    filter_.wait_for_coverage(leg, call, call.end.time, call.end.time + kSealTimeout);
+    return std::max(call.end.time + kTailDuration, now + kReplicaTick.interval / 2);
   }
-  Timestamp due_time =
-      std::min(now + kOpenCallCheckInterval, std::max(call.end.time + kTailDuration, now + kRetryDelay));
-  if (now < call.end.last_media + kSealTimeout) {
-    due_time = std::min(due_time, std::max(call.end.last_media + kTailDuration, now + kRetryDelay));
-  }
-  return due_time;
+  if (leg != call.legs.front().id && call.has_root_state && !call.has_seal_record)
+    return now + kChildLegCheckInterval;
+  const Timestamp end =
+      now < call.end.last_media + kSealTimeout ? std::min(call.end.time, call.end.last_media) : call.end.time;
+  if (end + kTailDuration > now + kRetryDelay)
+    return std::min(end + kTailDuration, now + kOpenCallCheckInterval);
+  filter_.wait_for_coverage(leg, call, end, std::min(end, call.end.earliest_time) + kSealTimeout);
+  return now + kRetryDelay;
 }
 
 void Sealer::count_seal(const pb::Manifest& manifest) {

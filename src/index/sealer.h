@@ -17,11 +17,13 @@ class Sealer {
   void report_status(pb::NodeStatus& status) const;
 
  private:
-  Task<> seal_due_calls();
+  // Returns true if further legs are due.
+  Task<bool> seal_due_calls();
   Task<> update_complete_time();
   Task<StatusOr<CoverageSnapshot>> read_recent_coverage(const SealFilter::Selection& selection);
   Task<Status> seal_legs(std::vector<LegId> legs, const CoverageSnapshot& coverage);
   Timestamp record_failure();
+  std::set<std::string> list_coverage_nodes(const SealFilter::Selection& selection, Timestamp now) const;
   void schedule_retries(std::span<const LegId> legs);
   Timestamp schedule_call(const LegId& leg, const EvaluatedCall& call);
   void count_seal(const pb::Manifest& manifest);

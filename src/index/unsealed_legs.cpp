@@ -1,5 +1,6 @@
 #include "index/unsealed_legs.h"
 
+#include "fragment/fragment.h"
 #include "index/call_evaluation.h"
 #include "index/search_terms.h"
 #include "manifest/call.h"
@@ -11,27 +12,35 @@ namespace {
 // The primary replica of a root leg normally seals within this time of the end. If it has not, it may lack
 // the call's records.
 constexpr Duration kOverdueDelay = 51 * kSecond;
+// A record is on a quorum within this time of its arrival at one replica.
+constexpr Duration kMaxReplicationDelay = 2 * kSecond;
+// Records that arrive after the timeout of their call come in a backlog, of which the primary replica needs
+// this long to seal its share.
+constexpr Duration kBacklogDelay = 10 * kSecond;
 constexpr size_t kArenaSize = size_t{32} << 10;
 
 }  // namespace
 
 void UnsealedLegs::apply_rows(std::span<const RowView> rows, Timestamp now) {
-  const std::lock_guard lock(mutex_);
-  for (const RowView& row : rows) {
-    if (get_table(row.key) == Table::kLegs) legs_.prefetch(parse_leg_key(row.key));
-  }
+  const auto visit_legs = [&](auto visit) {
+    for (const RowView& row : rows) {
+      if (get_table(row.key) != Table::kLegs) continue;
+      const LegId id = parse_leg_key(row.key);
+      const std::lock_guard lock(get_shard_of(id).mutex);
+      visit(id, row.values);
+    }
+  };
+  visit_legs([&](const LegId& id, std::string_view /*values*/) { get_shard_of(id).legs.prefetch(id); });
   alignas(std::max_align_t) std::array<char, kArenaSize> arena_block;  // NOLINT(*-member-init)
   google::protobuf::Arena arena(arena_block.data(), arena_block.size());
-  for (const RowView& row : rows) {
-    if (get_table(row.key) == Table::kLegs) apply_row(row, now, arena);
-  }
+  visit_legs([&](const LegId& id, std::string_view values) { apply_row(id, values, now, arena); });
 }
 
-void UnsealedLegs::apply_row(const RowView& row, Timestamp now, google::protobuf::Arena& arena) {
-  const LegId id = parse_leg_key(row.key);
+void UnsealedLegs::apply_row(const LegId& id, std::string_view values, Timestamp now,
+                             google::protobuf::Arena& arena) {
   RangeSet finished;
-  bool has_unconfirmed_seal = false;
-  for (std::string_view values = row.values; !values.empty();) {
+  bool may_be_void = false;
+  while (!values.empty()) {
     const std::string_view value = take_value(values).value_or("");
     const RecordHeader header = read_record_header(value);
     switch (header.fact) {
@@ -49,7 +58,7 @@ void UnsealedLegs::apply_row(const RowView& row, Timestamp now, google::protobuf
       case pb::Record::kSeal: {
         const pb::Record& record = parse_record(value, arena);
         finished.add_range(add_seal(id, record, now));
-        has_unconfirmed_seal |= is_unconfirmed_seal(&record);
+        may_be_void |= is_unconfirmed_seal(&record) && may_have_unread_record(id, record.seal());
         break;
       }
       // The next read turns a claim into a fragment, or erases the gap of a deleted call.
@@ -68,17 +77,22 @@ void UnsealedLegs::apply_row(const RowView& row, Timestamp now, google::protobuf
         const Timestamp end = deletion.end();
         if (!deletion.withheld_ranges().empty()) withheld_checks_.add_row(id, now);
         if (!deletion.has_only_node()) finished.add_range({header.time, end});
-        if (const auto leg = legs_.find(id); leg != legs_.end() && leg->second.last_record_time >= end)
-          leg->second.may_await_erasure = true;
+        if (Leg* const leg = find_leg(id); leg && leg->last_record_time >= end) leg->may_await_erasure = true;
         break;
       }
       default:
         break;
     }
   }
-  if (const auto leg = legs_.find(id); has_unconfirmed_seal && leg != legs_.end())
-    leg->second.may_continue = true;
+  if (Leg* const leg = may_be_void ? find_leg(id) : nullptr) leg->may_continue = true;
   if (!finished.is_empty()) remove_starts(id, finished);
+}
+
+// The time of the records counts too, because a replay knows that of their arrival only roughly.
+bool UnsealedLegs::may_have_unread_record(const LegId& id, const pb::SealRecord& seal) {
+  const Leg* const leg = find_leg(id);
+  return leg && (leg->updated_at >= std::max(seal.sealed_at(), seal.published_at()) - kMaxReplicationDelay ||
+                 leg->last_record_time >= seal.sealed_at() - 2 * kSliceDuration);
 }
 
 void UnsealedLegs::track_kept_leg(const LegId& id, Timestamp record_time, Timestamp now) {
@@ -88,33 +102,42 @@ void UnsealedLegs::track_kept_leg(const LegId& id, Timestamp record_time, Timest
 TimeRange UnsealedLegs::add_seal(const LegId& id, const pb::Record& record, Timestamp now) {
   if (record.seal().awaits_keep()) track_kept_leg(id, record.time(), now);
   const pb::SearchEntry& entry = record.seal().search_entry();
-  if (entry.call_start() != 0) unstored_terms_[{entry.call_start(), id}] += join_terms(entry);
+  if (entry.call_start() != 0) get_shard_of(id).unstored_terms[{entry.call_start(), id}] += join_terms(entry);
   return {record.time(), record.time() + record.seal().last_start_offset() + 1};
 }
 
 void UnsealedLegs::remove_starts(const LegId& id, const RangeSet& finished) {
-  const auto entry = legs_.find(id);
-  if (entry == legs_.end()) return;
-  Leg& leg = entry->second;
+  Leg* const found = find_leg(id);
+  if (!found) return;
+  Leg& leg = *found;
   std::erase_if(leg.starts,
                 [&](const Start& start) { return finished.contains_range({start.time, start.time + 1}); });
   // A relay session after the end can be another call with this LegId, which has no start of its own.
   const bool may_be_reused = leg.last_end != 0 && leg.last_session_time > leg.last_end + kSecond;
   if (leg.starts.empty() && !may_be_reused && !leg.may_await_keep && !leg.may_await_erasure &&
       !leg.may_continue)
-    legs_.erase(entry);
+    leg_count_ -= get_shard_of(id).legs.erase(id);
 }
 
 void UnsealedLegs::confirm_stored_row(const pb::Row& row) {
   for (const pb::Record& record : select_records(row.values(), {pb::Record::kSeal})) {
-    const std::lock_guard lock(mutex_);
-    unstored_terms_.erase({record.seal().search_entry().call_start(), parse_leg_key(row.key())});
+    const LegId id = parse_leg_key(row.key());
+    const std::lock_guard lock(get_shard_of(id).mutex);
+    get_shard_of(id).unstored_terms.erase({record.seal().search_entry().call_start(), id});
   }
 }
 
+UnsealedLegs::Leg* UnsealedLegs::find_leg(const LegId& id) {
+  auto& legs = get_shard_of(id).legs;
+  const auto entry = legs.find(id);
+  return entry == legs.end() ? nullptr : &entry->second;
+}
+
 UnsealedLegs::Leg* UnsealedLegs::track_leg(const LegId& id, Timestamp record_time, Timestamp now) {
-  if (legs_.size() >= kMaxLegCount && !legs_.contains(id)) return nullptr;
-  Leg& leg = legs_[id];
+  if (leg_count_ >= kMaxLegCount && !find_leg(id)) return nullptr;
+  const auto [entry, is_new] = get_shard_of(id).legs.try_emplace(id);
+  if (is_new) ++leg_count_;
+  Leg& leg = entry->second;
   leg.updated_at = now;
   leg.due_time = std::min(leg.due_time, record_time + kTailDuration);
   leg.last_record_time = std::max(leg.last_record_time, record_time);
@@ -146,82 +169,89 @@ void UnsealedLegs::add_record(const LegId& id, const pb::Record& record, Timesta
   }
 }
 
-std::vector<LegId> UnsealedLegs::find_due_legs(Timestamp now, ShardMask shards,
-                                               ShardMask primary_shards) const {
-  std::vector<std::pair<Timestamp, LegId>> due;
-  {
-    const std::lock_guard lock(mutex_);
-    for (const auto& [id, leg] : legs_) {
-      if (leg.due_time > now || !(get_leg_shard(id) & shards)) continue;
-      const bool is_primary = get_leg_shard(id) & primary_shards;
-      const bool is_overdue = now >= std::min(leg.first_end, leg.last_record_time) + kOverdueDelay;
-      if ((is_primary && !leg.has_parent) || is_overdue) due.emplace_back(leg.due_time, id);
+std::vector<DueLeg> UnsealedLegs::find_due_legs(Timestamp now, ShardMask shards,
+                                                ShardMask primary_shards) const {
+  std::vector<std::pair<Timestamp, DueLeg>> due;
+  for (const size_t index : list_shards(shards)) {
+    const std::lock_guard lock(shards_[index].mutex);
+    for (const auto& [id, leg] : shards_[index].legs) {
+      if (leg.due_time > now) continue;
+      const bool is_backup = leg.has_parent || !(get_leg_shard(id) & primary_shards);
+      const Timestamp overdue_time = leg.updated_at > leg.last_record_time + kSealTimeout
+                                         ? leg.updated_at + kBacklogDelay
+                                         : std::min(leg.first_end, leg.last_record_time) + kOverdueDelay;
+      if (!is_backup || now >= overdue_time)
+        due.emplace_back(leg.due_time, DueLeg{id, leg.last_record_time, is_backup});
     }
   }
-  std::ranges::sort(due);
-  std::vector<LegId> ids;
-  for (const auto& [due_time, id] : due) ids.push_back(id);
-  return ids;
+  std::ranges::sort(due, {}, [](const auto& entry) { return std::pair(entry.first, entry.second.id); });
+  std::vector<DueLeg> legs;
+  legs.reserve(due.size());
+  for (const auto& [due_time, leg] : due) legs.push_back(leg);
+  return legs;
 }
 
-void UnsealedLegs::set_due_time(const LegId& leg, Timestamp due_time) {
-  const std::lock_guard lock(mutex_);
-  if (const auto entry = legs_.find(leg); entry != legs_.end()) entry->second.due_time = due_time;
+void UnsealedLegs::set_due_time(const LegId& id, Timestamp due_time) {
+  const std::lock_guard lock(get_shard_of(id).mutex);
+  if (Leg* const leg = find_leg(id)) leg->due_time = due_time;
 }
 
-void UnsealedLegs::remove_leg(const LegId& leg, Timestamp read_time) {
-  const std::lock_guard lock(mutex_);
-  const auto entry = legs_.find(leg);
-  if (entry != legs_.end() && entry->second.updated_at < read_time) legs_.erase(entry);
+bool UnsealedLegs::remove_leg(const LegId& id, Timestamp read_time) {
+  const std::lock_guard lock(get_shard_of(id).mutex);
+  const Leg* const leg = find_leg(id);
+  if (leg && leg->updated_at >= read_time - kMaxReplicationDelay) return false;
+  leg_count_ -= get_shard_of(id).legs.erase(id);
+  return true;
 }
 
 void UnsealedLegs::remove_shards(ShardMask shards) {
   withheld_checks_.remove_shards(shards);
-  const std::lock_guard lock(mutex_);
-  absl::erase_if(legs_, [&](const auto& entry) { return get_leg_shard(entry.first) & shards; });
-  absl::erase_if(unstored_terms_, [&](const auto& entry) { return get_leg_shard(entry.first.leg) & shards; });
+  for (const size_t index : list_shards(shards)) {
+    Shard& shard = shards_[index];
+    const std::lock_guard lock(shard.mutex);
+    leg_count_ -= std::exchange(shard.legs, {}).size();
+    shard.unstored_terms.clear();
+  }
 }
 
-bool UnsealedLegs::contains_leg(const LegId& leg) const {
-  const std::lock_guard lock(mutex_);
-  return legs_.contains(leg) || withheld_checks_.contains_row(leg);
+bool UnsealedLegs::contains_leg(const LegId& id) const {
+  const std::lock_guard lock(get_shard_of(id).mutex);
+  return get_shard_of(id).legs.contains(id) || withheld_checks_.contains_row(id);
 }
 
 std::set<Timestamp> UnsealedLegs::list_start_intervals(ShardMask shards, Duration interval) const {
   std::set<Timestamp> intervals;
-  const std::lock_guard lock(mutex_);
-  for (const auto& [id, leg] : legs_) {
-    if (leg.has_parent || !(get_leg_shard(id) & shards)) continue;
-    for (const Start& start : leg.starts) intervals.insert(start.time / interval * interval);
+  for (const size_t index : list_shards(shards)) {
+    const std::lock_guard lock(shards_[index].mutex);
+    for (const auto& [id, leg] : shards_[index].legs) {
+      if (leg.has_parent) continue;
+      for (const Start& start : leg.starts) intervals.insert(start.time / interval * interval);
+    }
   }
   return intervals;
-}
-
-size_t UnsealedLegs::get_leg_count() const {
-  const std::lock_guard lock(mutex_);
-  return legs_.size();
 }
 
 std::vector<std::string> UnsealedLegs::find_positions(const pb::SearchRequest& request) const {
   const TimeRange range = {request.min_call_start(),
                            decode_search_position(request.first_position()).start + 1};
+  const auto is_in_range = [&](const Start& start) { return range.contains(start.time); };
   std::vector<ManifestId> matches;
-  {
-    const std::lock_guard lock(mutex_);
-    for (const auto& [id, terms] : unstored_terms_) {
-      if ((get_leg_shard(id.leg) & request.shards()) && range.contains(id.start) &&
-          matches_conditions(terms, request.conditions()))
+  std::string terms;
+  for (const size_t index : list_shards(request.shards())) {
+    const Shard& shard = shards_[index];
+    const std::lock_guard lock(shard.mutex);
+    for (const auto& [id, sealed_terms] : shard.unstored_terms) {
+      if (range.contains(id.start) && matches_conditions(sealed_terms, request.conditions()))
         matches.push_back(id);
     }
     // A call has the position of its first start, and the terms of all. The client discards other positions.
-    std::string terms;
-    for (const auto& [id, leg] : legs_) {
-      if (!(get_leg_shard(id) & request.shards())) continue;
+    for (const auto& [id, leg] : shard.legs) {
+      if (std::ranges::none_of(leg.starts, is_in_range)) continue;
       terms.clear();
       for (const Start& start : leg.starts) terms += start.terms;
       if (!matches_conditions(terms, request.conditions())) continue;
       for (const Start& start : leg.starts) {
-        if (range.contains(start.time)) matches.push_back({start.time, id});
+        if (is_in_range(start)) matches.push_back({start.time, id});
       }
     }
   }

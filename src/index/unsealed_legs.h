@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <mutex>
 
 #include "index/row.h"
@@ -10,6 +11,12 @@
 #include "manifest/manifest_id.h"
 
 namespace callcap {
+
+struct DueLeg {
+  LegId id;
+  Timestamp last_record_time = 0;
+  bool is_backup = false;  // Another sealer normally finishes its call.
+};
 
 // The legs of a replica that may belong to an unsealed call, or to a kept one with late records, for sealing,
 // keeping and search. Thread-safe.
@@ -25,16 +32,17 @@ class UnsealedLegs {
 
   // Returns the legs in `shards` that are due, oldest first. A leg that has a parent or is outside
   // `primary_shards` is left to another sealer until its seal is overdue.
-  std::vector<LegId> find_due_legs(Timestamp now, ShardMask shards, ShardMask primary_shards) const;
-  void set_due_time(const LegId& leg, Timestamp due_time);
-  // Has no effect if the leg got a record at or after `read_time`.
-  void remove_leg(const LegId& leg, Timestamp read_time);
+  std::vector<DueLeg> find_due_legs(Timestamp now, ShardMask shards, ShardMask primary_shards) const;
+  void set_due_time(const LegId& id, Timestamp due_time);
+  // Returns false, and has no effect, if the leg got a record shortly before `read_time` or later. A quorum
+  // that was read then can lack that record.
+  bool remove_leg(const LegId& id, Timestamp read_time);
   void remove_shards(ShardMask shards);
 
   WithheldChecks& get_withheld_checks() { return withheld_checks_; }
   // Includes the rows of get_withheld_checks.
-  bool contains_leg(const LegId& leg) const;
-  size_t get_leg_count() const;
+  bool contains_leg(const LegId& id) const;
+  size_t get_leg_count() const { return leg_count_; }
   // Returns, in any order, the search positions of the legs that match the conditions and shards of
   // `request`.
   std::vector<std::string> find_positions(const pb::SearchRequest& request) const;
@@ -64,18 +72,30 @@ class UnsealedLegs {
     std::vector<Start> starts;
   };
 
-  // These require `mutex_`. track_leg returns null beyond kMaxLegCount.
+  // Each has its own lock, so that a scan of all legs hardly delays a write or another scan.
+  struct Shard {
+    mutable std::mutex mutex;
+    absl::flat_hash_map<LegId, Leg> legs;
+    absl::btree_map<ManifestId, std::string> unstored_terms;
+  };
+
+  Shard& get_shard_of(const LegId& id) { return shards_[get_shard(id.call_id_hash)]; }
+  const Shard& get_shard_of(const LegId& id) const { return shards_[get_shard(id.call_id_hash)]; }
+
+  // These require the mutex of the shard of `id`. track_leg returns null beyond kMaxLegCount.
   Leg* track_leg(const LegId& id, Timestamp record_time, Timestamp now);
-  void apply_row(const RowView& row, Timestamp now, google::protobuf::Arena& arena);
+  Leg* find_leg(const LegId& id);
+  void apply_row(const LegId& id, std::string_view values, Timestamp now, google::protobuf::Arena& arena);
   void add_record(const LegId& id, const pb::Record& record, Timestamp now);
   // Returns the range of the starts that `record` seals.
   TimeRange add_seal(const LegId& id, const pb::Record& record, Timestamp now);
+  // True if the read that led to `seal` can have missed a record of the leg.
+  bool may_have_unread_record(const LegId& id, const pb::SealRecord& seal);
   void track_kept_leg(const LegId& id, Timestamp record_time, Timestamp now);
   void remove_starts(const LegId& id, const RangeSet& finished);
 
-  mutable std::mutex mutex_;
-  absl::flat_hash_map<LegId, Leg> legs_;
-  absl::btree_map<ManifestId, std::string> unstored_terms_;
+  std::array<Shard, kShardCount> shards_;
+  std::atomic<size_t> leg_count_ = 0;
   WithheldChecks withheld_checks_;
 };
 

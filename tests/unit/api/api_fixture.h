@@ -32,6 +32,11 @@ class FakeIndex : public IndexClient {
     });
     co_return matches;
   }
+  Task<StatusOr<std::vector<pb::Manifest>>> find_calls_with_preview(std::string identifier,
+                                                                    PreviewHandler handle_preview) override {
+    if (send_preview && handle_preview) send_preview(handle_preview);
+    return find_calls(std::move(identifier));
+  }
   Task<StatusOr<bool>> is_call_deleted(ManifestId id) override { co_return deleted_ids.contains(id); }
   Task<StatusOr<std::vector<pb::Record>>> find_withheld_fragments(pb::Manifest /*manifest*/) override {
     co_return withheld_fragments;
@@ -68,6 +73,7 @@ class FakeIndex : public IndexClient {
   std::set<ManifestId> deleted_ids;
   std::vector<pb::Record> withheld_fragments;
   StatusOr<std::vector<NodeCoverage>> coverage = std::vector<NodeCoverage>();
+  std::function<void(const PreviewHandler&)> send_preview;
   SearchQuery last_query;
   Timestamp retention_horizon = 0;
   Status error;
