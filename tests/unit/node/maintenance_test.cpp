@@ -178,9 +178,16 @@ TEST_F(MaintenanceTest, ReadyNodeWithAnEmptiedDiskDoesNotCountAsAHolder) {
   emptied.lose_power();
   emptied.get_disk().restore_snapshot({});
   emptied.start_process();
-  cluster->run_for(2 * kSecond);
-  ASSERT_TRUE(get_roles(holders[0]).get_status().is_ready());
-  EXPECT_THAT(list_risks(holders[1]), Contains(HasSubstr(holders[0])));
+  // Repair can rebuild the chunk after a second, also on another node.
+  for (int step = 0; step < 20; ++step) {
+    cluster->run_for(100 * kMillisecond);
+    ASSERT_TRUE(get_roles(holders[0]).get_status().is_ready());
+    const std::vector<std::string> risks = list_risks(holders[1]);
+    const bool is_rebuilt = !emptied.get_disk().list_files(kChunkDirectory).value().empty() ||
+                            std::ranges::count(list_segments().at(0).segment.holders(), holders[0]) == 0;
+    if (step > 0 && is_rebuilt) break;
+    EXPECT_THAT(risks, Contains(HasSubstr(holders[0])));
+  }
 }
 
 TEST_F(MaintenanceTest, HolderWhoseDiskWasJustReplacedInItsWindowDoesNotCount) {
