@@ -163,7 +163,7 @@ Bytes encode_block(std::span<const Fragment> fragments, const BlockOptions& opti
   }
   if (options.version >= 3) {
     writer.write_fixed(kContentChecksumMarker);
-    writer.write_fixed(compute_content_checksum(fragments));
+    writer.write_fixed(matches.content_checksum);
   }
   block.resize(std::max(block.size(), budget.get_min_block_size()));
   return block;

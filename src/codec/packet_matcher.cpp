@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "codec/content_checksum.h"
 #include "codec/payload_chunks.h"
 #include "codec/scratch_array.h"
 
@@ -12,12 +13,6 @@ namespace {
 constexpr size_t kMaxProbeCount = 32;
 constexpr size_t kPrefetchDistance = 6144;
 constexpr size_t kCacheLineSize = 64;
-
-uint32_t hash_payload(ByteView payload, uint64_t sum) {
-  constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
-  const uint64_t suffix = payload.size() < 8 ? 0 : load_unaligned<uint64_t>(payload.last(8).data());
-  return (((sum + payload.size()) * kMultiplier ^ suffix) * kMultiplier) >> 32;
-}
 
 uint16_t get_sequence_number(const PacketRecord& record) { return load_be16(&record.rtp_prefix[2]); }
 
@@ -45,13 +40,18 @@ class PacketMatcher {
     earlier_packet_count_ = result_.packet_count;
     const size_t earlier_payload_count = result_.payloads.size();
     TrackMatches& matches = result_.tracks.emplace_back();
+    const ScratchArray<uint32_t> hashes(track.packets.size());
+    uint32_t* next_hash = hashes.data();
     for (std::span records = track.packets; !records.empty();) {
       IndexRun run{find_or_add_packet(track, records[0], payloads, matches.payloads), 1};
       run.is_new = run.first_index >= earlier_packet_count_;
       if (!run.is_new) run.size = measure_repeated_run(records, payloads, run.first_index);
       append_run(matches.packets, run);
       records = records.subspan(run.size);
+      for (const Packet& packet : packets_.get_view().subspan(run.first_index, run.size))
+        *next_hash++ = packet.payload_hash;
     }
+    result_.content_checksum = extend_content_checksum(result_.content_checksum, track, hashes.get_view());
     classify_payloads(std::span(result_.payloads).subspan(earlier_payload_count));
   }
 
@@ -104,8 +104,7 @@ class PacketMatcher {
   CALLCAP_ALWAYS_INLINE uint32_t find_or_add_packet(const Track& track, const PacketRecord& record,
                                                     ByteView payloads, IndexRuns& payload_runs) {
     const ByteView payload = get_payload(record, payloads);
-    const uint64_t sum = sum_payload(payload);
-    const uint32_t hash = hash_payload(payload, sum);
+    const uint32_t hash = hash_payload(payload);
     const uint16_t sequence_number = get_sequence_number(record);
     const auto new_index = static_cast<uint32_t>(result_.packet_count);
     uint32_t& slot = find_slot(payload, hash);
@@ -114,7 +113,7 @@ class PacketMatcher {
       slot = new_index + 1;
       DistinctPayload& added = result_.payloads.emplace_back();
       added.bytes = payload;
-      added.word_sum = fold_payload_sum(sum);
+      added.word_sum = fold_payload_sum(sum_payload(payload));
       if (!track.header.empty()) added.rtp_payload_type = record.rtp_prefix[1] & 0x7f;
     } else {
       const uint32_t index = find_packet_with_payload(slot - 1, sequence_number);

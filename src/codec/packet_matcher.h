@@ -16,6 +16,8 @@ struct BlockMatches {
   std::vector<TrackMatches> tracks;  // Of all fragments, in order.
   std::vector<DistinctPayload> payloads;
   size_t packet_count = 0;
+  // Equals compute_content_checksum, which would read every copy of a payload again.
+  uint32_t content_checksum = 0;
 };
 
 size_t count_observations(std::span<const Fragment> fragments);
