@@ -92,7 +92,8 @@ Task<EncoderPlanner::Placement> EncoderPlanner::place_fragment(uint64_t placemen
       if (!peer.empty()) call.peers.insert(peer);
     }
   }
-  co_await plan->wait_for_stage(Plan::Stage::kComplete);
+  if (plan->stage != Plan::Stage::kComplete)
+    co_await Suspend{[&](std::coroutine_handle<> handle) { plan->placements.push_back(handle); }};
   Placement placement;
   const auto call = plan->calls.find(placement_key);
   if (call == plan->calls.end()) co_return placement;
@@ -136,6 +137,7 @@ Task<> EncoderPlanner::complete_plan(std::shared_ptr<Plan> plan) {
     }
   }
   plan->advance_stage(Plan::Stage::kComplete);
+  for (const std::coroutine_handle<> handle : std::exchange(plan->placements, {})) handle.resume();
 }
 
 Task<> EncoderPlanner::collect_ranks(Plan& plan, KeysByPeer keys) {

@@ -60,6 +60,7 @@ class EncoderPlanner {
     std::map<std::string, PeerRanks> peer_ranks;
     Stage stage = Stage::kCollecting;
     Condition stage_changed;
+    std::vector<std::coroutine_handle<>> placements;  // Calls of place_fragment that wait for kComplete.
   };
   using KeysByPeer = std::map<std::string, std::vector<uint64_t>>;
   using Responses = std::map<std::string, pb::PlanResponse>;
