@@ -29,6 +29,7 @@ COLUMNS = (
     ("ckpt ms", "sniffer_checkpoint_seconds", 1e3),
     ("ckpt MB", "sniffer_checkpoint_bytes", 1e-6),
     ("ring %", "sniffer_ring_fill", 100),
+    ("store %", "sniffer_store_utilization", 100),
     ("lag s", "sniffer_publish_lag_seconds", 1),
     ("mirrors", "sniffer_mirror_failures_total", 1),
     ("MiB", "process_memory_bytes", 2**-20),

@@ -17,6 +17,11 @@ namespace {
 
 // Every piece costs a request and a synced write, which the disk saved by smaller pieces does not justify.
 constexpr size_t kMinWidePieceSize = size_t{16} << 10;
+// A smaller stripe, as of late fragments, is not appended to a wide segment. A narrow one needs a sixth of
+// the writes for up to 21 KiB more parity.
+constexpr size_t kMinWideStripeSize = size_t{128} << 10;
+// For a stripe above kMaxStripeDataSize. A holder's other writes wait behind a piece.
+constexpr size_t kMaxLargeStripePieceSize = size_t{4} << 20;
 constexpr uint64_t kMinStripesPerDisk = 1024;
 constexpr uint64_t kMaxSegmentDataSize = uint64_t{1} << 30;
 constexpr Duration kAppendTimeout = 15 * kSecond;
@@ -89,9 +94,14 @@ Status SegmentWriter::get_recent_error() const {
   return context_.clock.get_time() < last_stripe_time_ + kErrorLifetime ? last_status_ : absl::OkStatus();
 }
 
+bool SegmentWriter::is_wide(const std::optional<OpenSegment>& segment) {
+  return segment && get_chunk_count(segment->entry.segment) > kMaxParityGroupSize;
+}
+
 Task<> SegmentWriter::process_queue() {
   co_await sleep_for(context_.loop, 0);
   while (true) {
+    if (spare_ && context_.clock.get_time() >= spare_->rotation_time) close_segment(spare_);
     cancel_expired_blocks(live_queue_.blocks);
     cancel_expired_blocks(backlog_queue_.blocks);
     if (BlockQueue& queue = live_queue_.blocks.empty() ? backlog_queue_ : live_queue_;
@@ -99,6 +109,7 @@ Task<> SegmentWriter::process_queue() {
       co_await commit_next_stripe(queue);
       continue;
     }
+    if (spare_ && (!open_ || spare_->rotation_time < open_->rotation_time)) std::swap(open_, spare_);
     if (!open_) break;
     const Timestamp close_time =
         lifetime_ == Lifetime::kPermanent
@@ -107,7 +118,7 @@ Task<> SegmentWriter::process_queue() {
     if (const Duration remaining = close_time - context_.clock.get_time(); remaining > 0) {
       co_await queue_changed_.wait_for_notification(remaining);
     } else {
-      close_segment();
+      close_segment(open_);
     }
   }
   is_processing_ = false;
@@ -121,9 +132,12 @@ void SegmentWriter::cancel_expired_blocks(std::deque<QueuedBlock>& blocks) {
 
 std::deque<SegmentWriter::QueuedBlock> SegmentWriter::take_stripe_blocks(BlockQueue& queue) {
   std::deque<QueuedBlock> blocks;
-  const size_t size_limit =
-      std::min(queue.stripe_limit.get_size(),
-               get_stripe_size_limit(context_.membership.get_view()->get_store_pools().get_site_pool(site_)));
+  const std::optional<OpenSegment>& widest = is_wide(spare_) ? spare_ : open_;
+  const size_t data_chunk_count = widest ? widest->entry.segment.data_chunk_count() : 0;
+  const size_t size_limit = std::min(
+      {queue.stripe_limit.get_size(),
+       std::max(kMaxStripeDataSize, data_chunk_count * kMaxLargeStripePieceSize),
+       get_stripe_size_limit(context_.membership.get_view()->get_store_pools().get_site_pool(site_))});
   for (size_t data_size = 0; !queue.blocks.empty(); queue.blocks.pop_front()) {
     data_size += queue.blocks.front().block.bytes.size() + kBlockTagSize;
     if (!blocks.empty() && data_size > size_limit) break;
@@ -142,7 +156,7 @@ Task<> SegmentWriter::commit_next_stripe(BlockQueue& queue) {
   // Without an open segment, the failure was in placement or in the catalog, which a retry does not change.
   for (int attempt = 1; !locations.ok() && open_; ++attempt) {
     spdlog::warn("closing segment {:016x}: {}", open_->entry.segment.id(), get_message(locations.status()));
-    close_segment();
+    close_segment(open_);
     next_wide_time_ = context_.loop.get_monotonic_time() + kWideSegmentBackoff;
     if (attempt == kMaxAttemptCount) break;
     // A timeout has lowered the limit.
@@ -172,7 +186,8 @@ Task<StatusOr<SegmentWriter::Locations>> SegmentWriter::write_stripe(
   for (const QueuedBlock& queued : queued_blocks)
     stripe_size += blocks.emplace_back(queued.block).bytes.size();
   const size_t max_chunk_count = choose_max_chunk_count(stripe_size);
-  if (open_ && needs_rotation(max_chunk_count)) close_segment();
+  select_segment(stripe_size);
+  if (open_ && needs_rotation(max_chunk_count)) close_segment(open_);
   if (!open_) CO_RETURN_IF_ERROR(co_await open_segment(max_chunk_count));
   const Timestamp start = context_.loop.get_monotonic_time();
   EncodedStripe stripe = co_await run_in_worker(context_.loop, WorkerPool::kCompute, [&] {
@@ -268,6 +283,10 @@ Task<> SegmentWriter::wait_for_space(std::string holder) {
     if (!response.ok() || !response->is_disk_full()) break;
   }
   full_holders_.erase(holder);
+}
+
+void SegmentWriter::select_segment(size_t stripe_size) {
+  if (is_wide(stripe_size < kMinWideStripeSize ? open_ : spare_)) std::swap(open_, spare_);
 }
 
 // The result has few values, because a segment is closed as soon as a wider one is possible.
@@ -422,13 +441,14 @@ Task<> SegmentWriter::close_abandoned_entries() {
   }
 }
 
-void SegmentWriter::close_segment() {
-  open_->entry.segment.set_state(pb::Segment::CLOSED);
-  open_->entry.segment.set_chunk_size(open_->tail.offset);
-  unconfirmed_entries_[open_->entry.segment.id()] = open_->entry;
+void SegmentWriter::close_segment(std::optional<OpenSegment>& segment) {
+  SegmentEntry& entry = segment->entry;
+  entry.segment.set_state(pb::Segment::CLOSED);
+  entry.segment.set_chunk_size(segment->tail.offset);
+  unconfirmed_entries_[entry.segment.id()] = entry;
   // If no update succeeds, an auditor recovers the size from the chunks.
-  start_task(context_.loop, put_segment(catalog_, open_->entry));
-  open_.reset();
+  start_task(context_.loop, put_segment(catalog_, entry));
+  segment.reset();
 }
 
 }  // namespace callcap

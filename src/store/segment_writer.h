@@ -26,9 +26,9 @@ struct BlockWriteOptions {
   std::optional<int64_t> measured_slice;  // The slice toward whose utilization the block counts.
 };
 
-// Group-commits blocks as stripes to one open segment at a time. A stripe counts only when every holder has
-// synced its piece; otherwise it is written again to a new segment. Keeps nothing on the local disk. Used on
-// the event loop only.
+// Group-commits blocks as stripes, one at a time, to an open segment. While that is wide, small stripes go to
+// a second, narrow one. A stripe counts only when every holder has synced its piece; otherwise it is written
+// again to a new segment. Keeps nothing on the local disk. Used on the event loop only.
 class SegmentWriter {
  public:
   enum class Lifetime { kRetentionPeriod, kPermanent };
@@ -49,6 +49,9 @@ class SegmentWriter {
 
  private:
   static constexpr size_t kMaxStripeDataSize = size_t{16} << 20;
+  // Stripes are written one after the other, and each waits for up to two deferred messages. So live blocks
+  // may form a larger one if it has enough data chunks.
+  static constexpr size_t kMaxLiveStripeDataSize = size_t{64} << 20;
 
   struct QueuedBlock {
     PlaintextBlock block;
@@ -70,6 +73,7 @@ class SegmentWriter {
   };
   using Locations = std::vector<pb::BlockLocation>;
 
+  static bool is_wide(const std::optional<OpenSegment>& segment);
   Task<> process_queue();
   // Fails the blocks at the front whose deadline has passed.
   void cancel_expired_blocks(std::deque<QueuedBlock>& blocks);
@@ -80,6 +84,8 @@ class SegmentWriter {
   Task<Status> append_pieces(const EncodedStripe& stripe, Duration slow_holder_timeout);
   Task<StatusOr<pb::Empty>> append_piece(std::string holder, WithAttachments<pb::AppendPieceRequest> request);
   void record_failure(const std::string& holder);
+  // Swaps `open_` and `spare_` if the latter suits the stripe better.
+  void select_segment(size_t stripe_size);
   size_t choose_max_chunk_count(size_t stripe_size) const;
   Placement select_placement(size_t max_chunk_count) const;
   std::vector<const pb::NodeInfo*> select_standard_holders(const StorePool& pool) const;
@@ -90,7 +96,7 @@ class SegmentWriter {
   Task<> rewrite_entry(uint64_t segment_id);
   Task<> announce_entry(uint64_t segment_id);
   Task<> close_abandoned_entries();
-  void close_segment();
+  void close_segment(std::optional<OpenSegment>& segment);
 
   NodeContext& context_;
   Catalog& catalog_;
@@ -103,12 +109,14 @@ class SegmentWriter {
   std::set<std::string> full_holders_;
   Timestamp next_attempt_time_ = -kMaxTimestamp;  // Monotonic. Until then, stripes fail with `last_status_`.
   Timestamp next_wide_time_ = -kMaxTimestamp;     // Monotonic. Until then, new segments are narrow.
-  BlockQueue live_queue_{AdaptiveSizeLimit(kMaxStripeDuration, kMaxStripeDataSize, kMaxStripeDataSize)};
+  BlockQueue live_queue_{
+      AdaptiveSizeLimit(kMaxStripeDuration, kMaxLiveStripeDataSize, kMaxLiveStripeDataSize)};
   BlockQueue backlog_queue_{AdaptiveSizeLimit(kMaxBacklogStripeDuration, kMaxStripeDataSize)};
   WriteLoad load_;
   Condition queue_changed_;
   bool is_processing_ = false;
-  std::optional<OpenSegment> open_;
+  std::optional<OpenSegment> open_;                       // That of the current stripe.
+  std::optional<OpenSegment> spare_;                      // At most one of the two is wide.
   std::map<uint64_t, SegmentEntry> unconfirmed_entries_;  // The last put_segment argument, by segment ID.
   std::deque<SegmentEntry> abandoned_entries_;  // Their first put_segment failed, so they have no chunks.
   Status last_status_;

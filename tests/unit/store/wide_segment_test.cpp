@@ -54,6 +54,47 @@ TEST(WideSegmentTest, WidensOnlyForLargeStripes) {
   EXPECT_TRUE(cluster.are_all_readable());
 }
 
+TEST(WideSegmentTest, SmallStripesGoToASecondNarrowSegment) {
+  StoreCluster cluster(130, {.retention = kRetention});
+  const pb::Segment wide = write_stripe(cluster, 2 * kLargeCallCount);
+  uint64_t& append_count = cluster.get_links().request_counts["store.append_piece"] = 0;
+  const pb::Segment narrow = write_stripe(cluster, 1);
+  EXPECT_EQ(get_code(narrow), make_grouped_code(1, 20));
+  EXPECT_EQ(append_count, 20);
+  EXPECT_EQ(write_stripe(cluster, 2 * kLargeCallCount).id(), wide.id());
+  EXPECT_EQ(write_stripe(cluster, 1).id(), narrow.id());
+  // The writer closes each before an auditor would recover it.
+  for (const pb::Segment& segment : {wide, narrow}) {
+    cluster.run_for(std::max<Duration>(0, segment.write_deadline() - cluster.get_time()));
+    const std::vector<pb::Segment> segments = cluster.get_segments();
+    EXPECT_EQ(std::ranges::find(segments, segment.id(), &pb::Segment::id)->state(), pb::Segment::CLOSED);
+  }
+  EXPECT_TRUE(cluster.are_all_readable());
+}
+
+TEST(WideSegmentTest, FailureInTheNarrowSegmentKeepsTheWideOne) {
+  StoreCluster cluster(130);
+  const pb::Segment wide = write_stripe(cluster);
+  const pb::Segment narrow = write_stripe(cluster, 1);
+  const auto is_only_in_narrow = [&](const std::string& holder) {
+    return holder != "store0" && std::ranges::count(wide.holders(), holder) == 0;
+  };
+  const auto holder = std::ranges::find_if(narrow.holders(), is_only_in_narrow);
+  ASSERT_NE(holder, narrow.holders().end());
+  cluster.get_node(*holder).lose_power();
+  EXPECT_NE(write_stripe(cluster, 1).id(), narrow.id());
+  EXPECT_EQ(write_stripe(cluster).id(), wide.id());
+  EXPECT_TRUE(cluster.are_all_readable());
+}
+
+TEST(WideSegmentTest, SliceOf24MiBIsOneStripe) {
+  StoreCluster cluster(64);
+  ASSERT_EQ(get_chunk_count(write_stripe(cluster)), 60);
+  uint64_t& append_count = cluster.get_links().request_counts["store.append_piece"] = 0;
+  write_stripe(cluster, 21 * kLargeCallCount);
+  EXPECT_EQ(append_count, 60);
+}
+
 TEST(WideSegmentTest, WaitsUntilEveryMemberReadsTheFormat) {
   StoreCluster cluster(64);
   const pb::NodeInfo upgraded = *cluster.get_membership().get_view()->find_node("store1");
