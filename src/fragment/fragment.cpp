@@ -108,16 +108,17 @@ StatusOr<Fragment> parse_fragment(const SerializedFragment& serialized) {
   return fragment;
 }
 
-bool has_rtp_track(const SerializedFragment& serialized) {
+size_t count_rtp_tracks(const SerializedFragment& serialized) {
   ByteReader reader(serialized.tracks.get_view());
-  if (reader.read_fixed<uint8_t>() != kFormatVersion) return false;
+  if (reader.read_fixed<uint8_t>() != kFormatVersion) return 0;
   read_fragment_descriptor(reader);
+  size_t rtp_track_count = 0;
   for (size_t count = reader.read_count(kMinSerializedTrackSize); count > 0 && !reader.has_failed();
        --count) {
-    if (!read_track_descriptor(reader).header.empty()) return true;
+    rtp_track_count += !read_track_descriptor(reader).header.empty();
     read_packet_bytes(reader);
   }
-  return false;
+  return rtp_track_count;
 }
 
 }  // namespace callcap

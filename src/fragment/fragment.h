@@ -100,7 +100,7 @@ FragmentLayout lay_out_fragment(const Fragment& fragment, std::span<const uint32
 SerializedFragment serialize_fragment(const Fragment& fragment);
 // Validates every offset and size, so write_frame is safe on the result.
 StatusOr<Fragment> parse_fragment(const SerializedFragment& serialized);
-// Reads only descriptors, so a malformed fragment may give either result.
-bool has_rtp_track(const SerializedFragment& serialized);
+// Reads only descriptors, so a malformed fragment may give any result.
+size_t count_rtp_tracks(const SerializedFragment& serialized);
 
 }  // namespace callcap

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/hash.h"
 #include "store/fragment_batch.h"
 #include "store/schedule.h"
 
@@ -115,11 +116,14 @@ SliceCollector::PendingFragment SliceCollector::add_fragment(const pb::WriteFrag
     collection.groups.push_back({.result = PendingGroup(context_.loop)});
     collection.inputs.push_back({.placement_key = placement_key, .policy = policy});
   }
-  if (!request.is_backlog() && (is_packed(fragment) || has_rtp_track(fragment))) {
+  const size_t track_count = count_rtp_tracks(fragment);
+  if (!request.is_backlog() && (is_packed(fragment) || track_count > 0)) {
     // A late fragment counts too, so that the next slice waits for its sender.
-    auto& counts =
-        slice == last_encoded_slice_ ? previous_media_fragment_counts_ : collection.media_fragment_counts;
-    ++counts[placement_key];
+    CallMedia& media = (slice == last_encoded_slice_ ? previous_media_ : collection.media)[placement_key];
+    const uint64_t sender_hash = hash_text(request.sender());
+    auto sender = std::ranges::find(media, sender_hash, &SenderMedia::sender_hash);
+    if (sender == media.end()) sender = media.insert(sender, {sender_hash});
+    sender->track_count += track_count;
   }
   Group& group = collection.groups[group_index->second];
   std::vector<ReceivedFragment>& inputs = collection.inputs[group_index->second].fragments;
@@ -130,11 +134,17 @@ SliceCollector::PendingFragment SliceCollector::add_fragment(const pb::WriteFrag
   return {group.result, inputs.size() - 1};
 }
 
-// True if a call has media from fewer nodes than in the previous slice, which suggests a delayed sender.
+// True if a call has media from fewer nodes than in the previous slice, which suggests a delayed sender. If
+// one of the others has fewer tracks too, the missing node's streams have probably ended, as those of a
+// cancelled fork.
 bool SliceCollector::is_missing_fragments(const Collection& collection) const {
-  return std::ranges::any_of(collection.media_fragment_counts, [&](const auto& current) {
-    const auto previous = previous_media_fragment_counts_.find(current.first);
-    return previous != previous_media_fragment_counts_.end() && current.second < previous->second;
+  return std::ranges::any_of(collection.media, [&](const auto& current) {
+    const auto previous = previous_media_.find(current.first);
+    if (previous == previous_media_.end() || current.second.size() >= previous->second.size()) return false;
+    return std::ranges::none_of(current.second, [&](const SenderMedia& sender) {
+      const auto earlier = std::ranges::find(previous->second, sender.sender_hash, &SenderMedia::sender_hash);
+      return earlier != previous->second.end() && sender.track_count < earlier->track_count;
+    });
   });
 }
 
@@ -150,7 +160,7 @@ Task<> SliceCollector::store_collection(CollectionKey key) {
   if (!is_backlog && slice > last_encoded_slice_) {
     options.measured_slice = slice;
     last_encoded_slice_ = slice;
-    previous_media_fragment_counts_ = std::move(collection.media_fragment_counts);
+    previous_media_ = std::move(collection.media);
   }
 
   const std::span<Group> groups = collection.groups;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <map>
 
@@ -53,6 +54,13 @@ class SliceCollector {
     PendingGroup result;
     Timestamp deadline = 0;  // Monotonic. The latest of its requests.
   };
+  // The live fragments with RTP that one node has sent for one call and slice.
+  struct SenderMedia {
+    uint64_t sender_hash = 0;
+    size_t track_count = 0;  // Without those of packed fragments.
+  };
+  using CallMedia = absl::InlinedVector<SenderMedia, 2>;
+  using MediaByCall = absl::flat_hash_map<uint64_t, CallMedia>;  // By placement key.
   // The slice, and whether the fragments are backlog.
   using CollectionKey = std::pair<int64_t, bool>;
   struct Collection {
@@ -60,7 +68,7 @@ class SliceCollector {
     std::vector<FragmentGroup> inputs;  // One per group.
     // The latest group of each placement key and StoragePolicy.
     absl::flat_hash_map<std::tuple<uint64_t, int, Duration>, size_t> group_indexes;
-    absl::flat_hash_map<uint64_t, size_t> media_fragment_counts;
+    MediaByCall media;
   };
 
   PendingFragment add_fragment(const pb::WriteFragmentsRequest& request, ReceivedFragment received,
@@ -76,7 +84,7 @@ class SliceCollector {
   std::map<std::string, size_t> backlog_request_counts_;  // By sender. None is 0.
   Condition fragments_added_;
   int64_t last_encoded_slice_ = -1;
-  absl::flat_hash_map<uint64_t, size_t> previous_media_fragment_counts_;  // Of `last_encoded_slice_`.
+  MediaByCall previous_media_;  // Of `last_encoded_slice_`.
   SrtpKeyCache srtp_keys_;
   Statistics statistics_;
 };

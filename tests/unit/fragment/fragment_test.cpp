@@ -57,10 +57,10 @@ TEST(FragmentTest, SerializationKeepsEveryField) {
 
 TEST(FragmentTest, FindsAnRtpTrackAfterAVerbatimTrackWithoutParsing) {
   Fragment fragment = make_fragment("");
-  EXPECT_FALSE(has_rtp_track(serialize_fragment(fragment)));
+  EXPECT_EQ(count_rtp_tracks(serialize_fragment(fragment)), 0);
   fragment.tracks.push_back(make_fragment(std::string(80, '4')).tracks[0]);
-  EXPECT_TRUE(has_rtp_track(serialize_fragment(fragment)));
-  EXPECT_FALSE(has_rtp_track({}));
+  EXPECT_EQ(count_rtp_tracks(serialize_fragment(fragment)), 1);
+  EXPECT_EQ(count_rtp_tracks({}), 0);
 }
 
 TEST(FragmentTest, RejectsEveryTruncation) {

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "store/packed_fragment.h"
+#include "store/schedule.h"
 #include "unit/store/store_cluster.h"
 
 namespace callcap {
@@ -194,6 +195,22 @@ TEST_F(DataPathTest, EncoderWaitsForASenderThatWasLateBefore) {
   EXPECT_TRUE(cluster.are_all_readable());
   // In the first slice the nodes do not agree on the encoder, and in the second it does not wait yet.
   EXPECT_EQ(cluster.sum_metric("store_blocks_total"), kSliceCount + 2);
+}
+
+TEST_F(DataPathTest, EncoderDoesNotWaitForALegThatHasEnded) {
+  std::vector<Fragment> fragments = make_fragments(2, cluster.run_until_emission());
+  start_writes({fragments[0], fragments[0], fragments[1]});
+  start_writes(make_fragments(2, cluster.run_until_emission()));
+  cluster.finish_writes();
+  EXPECT_LT(cluster.get_max_acknowledgement_delay(), kMaxSliceEncodeDelay);
+}
+
+TEST_F(DataPathTest, EncoderDoesNotWaitForANodeWhoseStreamHasEnded) {
+  start_writes(make_fragments(2, cluster.run_until_emission()));
+  start_writes(make_fragments(1, cluster.run_until_emission()));
+  cluster.finish_writes();
+  EXPECT_EQ(get_block_count(1), 2);
+  EXPECT_LT(cluster.get_max_acknowledgement_delay(), kMaxSliceEncodeDelay);
 }
 
 class DataPathWithoutStoreRoleTest : public DataPathTest {
