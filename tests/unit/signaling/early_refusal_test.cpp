@@ -117,7 +117,9 @@ TEST_F(EarlyRefusalTest, LegThatOnlyItsAnswerLinksIsCapturedAfterTheOverload) {
   end_overload();
   send_invite(incoming, format_sdp("198.18.0.1:4000"));
   const TestDialog child{kCarrierHop, "child"};
-  send_with_callee(child, "2001", child.format_invite(format_sdp("198.18.0.1:4000")));
+  const std::string offer = absl::StrReplaceAll(format_sdp("198.18.0.1:4000"),
+                                                {{"v=0\r\n", "v=0\r\no=b2bua 1 1 IN IP4 198.18.1.1\r\n"}});
+  send_with_callee(child, "2001", child.format_invite(offer));
   send_response(child, 200, format_sdp("198.18.0.3:6000"));
   send_response(incoming, 200, format_sdp("198.18.0.3:6000"));
   EXPECT_THAT(list_shed_call_ids(), ElementsAre("refused"));
@@ -136,17 +138,16 @@ TEST_F(EarlyRefusalTest, LegThatMayContinueARefusedCallHasAGap) {
 }
 
 TEST_F(EarlyRefusalTest, AdmittedCallKeepsAChildWithTheCallIdOfARefusedOne) {
-  for (const int number : {1, 2}) {
-    if (number == 1) set_level(0);
-    incoming.from_tag = fmt::format("incoming-{}", number);
-    outgoing = {kCarrierHop, "a-b2b_1", fmt::format("outgoing-{}", number)};
-    send_invite(incoming);
-    send_datagram(kControlHop, fmt::format("cookie{} d7:command5:offer7:call-id7:a-b2b_18:from-tag10:{}e",
-                                           number, outgoing.from_tag));
-    send_invite(outgoing);
-    end_overload();
-    if (number == 1) advance_time(10 * kMinute);
-  }
+  set_level(0);
+  send_invite(incoming);
+  send_invite({kCarrierHop, "a-b2b_1"});
+  end_overload();
+  advance_time(10 * kMinute);
+  incoming.from_tag = "second";
+  outgoing = {kCarrierHop, "a-b2b_1", "child"};
+  send_invite(incoming);
+  send_datagram(kControlHop, "cookie d7:command5:offer7:call-id7:a-b2b_18:from-tag5:childe");
+  send_invite(outgoing);
   EXPECT_EQ(count_packets("proxy", outgoing), 2u);
   EXPECT_THAT(get_links("proxy", outgoing), Contains("PARENT a call_id_suffix"));
 }
