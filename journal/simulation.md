@@ -66,7 +66,7 @@ Most fixes are described in the journal of their module, and have a plan in `tes
 ### Not solved
 
 The foreign packets and silent losses of the last three sweeps are fixed, each with a file in `bugs/`. Seeds 6000757, 6019100 and 7005734
-stopped failing without a diagnosis, and the first two fail again: [6000757](bugs/fragmented-invite-is-stored-twice.md), [6019100](bugs/backlog-appears-after-recovery.md). Seed 12 shows [a needless gap](bugs/empty-range-gives-gap.md) with some timings.
+stopped failing without a diagnosis, and the first two failed again: [6000757](bugs/fragmented-invite-is-stored-twice.md) is open, and [6019100](bugs/backlog-appears-after-recovery.md) is fixed. Seed 12 shows [a needless gap](bugs/empty-range-gives-gap.md) with some timings.
 Any change of timing can make a seed miss its bug, so each of these has a unit test that expects the failure:
 
 | Violation | Seed | What is known |

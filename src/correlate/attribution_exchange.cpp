@@ -182,7 +182,14 @@ void Attributor::answer_request(const std::string& sender, const pb::MediaItem& 
         !can_contain_packet(*stream, request.last_rtp_prefix(), request.last_time()))
       continue;
     stream->first_sequence_number = peer_key.sequence_space;
-    return send_attribution(*stream, stream->find_range_index(request.range_start()), sender, peer_key);
+    // An answer has all later ranges, and a backlog can have several requests for each of them.
+    if (std::exchange(answer_time_, state_.now) != state_.now) answered_starts_.clear();
+    const size_t index = stream->find_range_index(request.range_start());
+    Timestamp& answered_start =
+        answered_starts_.try_emplace({sender, peer_key, stream->id}, kMaxTimestamp).first->second;
+    if (answered_start <= stream->ranges[index].start) return;
+    answered_start = stream->ranges[index].start;
+    return send_attribution(*stream, index, sender, peer_key);
   }
   // The stream does not pass a capture point of this node, unless the node lost packets or has removed it, or
   // another node can have the address.

@@ -154,6 +154,9 @@ class Attributor {
   std::vector<LateBinding> late_bindings_;
   std::vector<EarlierRun> earlier_runs_;
   Timestamp call_end_watermark_ = 0;  // The latest that check_call_ends has needed.
+  // The first range of the answers that were sent at `answer_time_`, by requesting node and peer key.
+  std::map<std::tuple<std::string, StreamKey, StreamId>, Timestamp> answered_starts_;
+  Timestamp answer_time_ = 0;
 };
 
 }  // namespace callcap

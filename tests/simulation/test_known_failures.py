@@ -69,15 +69,16 @@ def test_call_after_hours_without_index_nodes_has_no_gap() -> None:
     assert list_failures([run_plan(DIRECTORY / "31000861.json", 31000861)]) == []
 
 
-@KNOWN_ISSUE
-@pytest.mark.parametrize("plan_name, seed, known_pattern", [
-    ("known-failures/6000757.json", 6000757, r"duplicate: 2 x frame \d+: gw1/core .* fragment;"),
-    ("known-failures/6019100.json", 6019100, r"changed_dump: a machine was destroyed; .* for call 17 "),
-], ids=["fragmented_invite_on_corrupt_disk", "backlog_of_one_hour"])
-def test_recovery_gives_exact_dumps(plan_name: str, seed: int, known_pattern: str) -> None:
-    result = run_plan(DIRECTORY.parent / plan_name, seed)
-    assert list_failures([result | {"violations": []}]) == []
-    check_violations(result["violations"], known_pattern)
+def test_plan_with_a_repeated_invite_fragment_has_no_other_violation() -> None:
+    """It depends on timing. SignalingBufferTest.KnownIssueTrackKeysDependOnWhenTheParentIsKnown shows it."""
+    result = run_plan(DIRECTORY / "6000757.json", 6000757)
+    pattern = r"duplicate: 2 x frame \d+: gw1/core .* fragment;"
+    others = [violation for violation in result["violations"] if not re.match(pattern, violation)]
+    assert list_failures([result | {"violations": others}]) == []
+
+
+def test_backlog_of_one_hour_gives_final_dumps_at_the_recovery() -> None:
+    assert list_failures([run_plan(DIRECTORY / "6019100.json", 6019100)]) == []
 
 
 @KNOWN_ISSUE

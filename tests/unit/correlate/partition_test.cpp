@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "proto/correlate.pb.h"
 #include "unit/correlate/fabric.h"
 
 namespace callcap::testing {
@@ -57,6 +58,41 @@ TEST_P(PartitionTest, MediaAndFaxAwaitTheFirstBindingOfAProxyInAnotherSite) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seconds, PartitionTest, ::testing::Values(160, 640, 7200));
+
+// Each RTCP packet is a range, for which the gateway queues several requests. An answer has all later ranges,
+// so one answer per request would exceed the limit of the backlog after an hour.
+TEST(Partition, QueuedRequestsForOneStreamShareAnAnswer) {
+  constexpr int kReportCount = 100;
+  Fabric fabric;
+  Call call = make_call(2);
+  call.is_proxy_off_route = true;
+  fabric.start_call(10, call);
+  const Bytes report = {0x80, 201, 0, 1, 0, 0, 0, 200};
+  for (int index = 0; index < kReportCount; ++index)
+    fabric.send_udp(11 + 5 * index, get_rtcp_route(get_caller_route(call)), report, call.id);
+  const double end = 11 + 5 * kReportCount;
+  for (const std::string_view address : {kProxy, kRelay, kGateway})
+    fabric.get_node(address).partition = {get_time(5), get_time(address == kGateway ? end : end + 5)};
+  fabric.run_until(end + 2);
+
+  int request_count = 0;
+  int max_range_count = 0;
+  for (const std::string_view address : {kRelay, kGateway}) {
+    for (const AddressedPeerUpdate& sent : fabric.get_node(address).sent_updates) {
+      int range_count = 0;
+      for (const std::string& serialized : sent.update.media()) {
+        pb::MediaItem item;
+        ASSERT_TRUE(item.ParseFromString(serialized));
+        request_count += item.has_request() && !item.request().is_watermark_only();
+        range_count += item.attribution().ranges_size();
+      }
+      max_range_count = std::max(max_range_count, range_count);
+    }
+  }
+  EXPECT_GE(request_count, kReportCount);
+  EXPECT_GE(max_range_count, kReportCount);
+  EXPECT_LE(max_range_count, 2 * kReportCount);
+}
 
 TEST(Partition, UnrelatedRtpIsNotStoredWhileEverySiteIsReachable) {
   Fabric fabric;
