@@ -21,9 +21,8 @@ constexpr Duration kFastRetryDelay = 100 * kMillisecond;
 constexpr Duration kSlowRetryDelay = kSecond;
 constexpr Duration kIsolationTimeout = 10 * kSecond;
 
-bool has_only_watermark(const pb::PeerDeliveryRequest& request) {
-  return request.updates_size() == 1 && request.updates(0).signaling().empty() &&
-         request.updates(0).media().empty();
+bool may_be_bundled(const pb::QueuedPeerUpdate& queued) {
+  return queued.send_time() != 0 || (queued.update().signaling().empty() && queued.update().media().empty());
 }
 
 // True if the receiver's verdicts can depend on an item of `update`.
@@ -61,6 +60,7 @@ std::vector<pb::QueuedPeerUpdate> make_queued_updates(std::vector<AddressedPeerU
     queued.set_destination(std::move(addressed.destination));
     queued.set_batch_sequence(batch_sequence);
     queued.set_queued_at(time);
+    queued.set_send_time(addressed.send_time);
     *queued.mutable_update() = std::move(addressed.update);
   }
   return queued_updates;
@@ -88,8 +88,7 @@ void remove_delivered_updates(const pb::BatchMetadata& metadata, std::vector<pb:
   });
 }
 
-void PeerOutbox::send_updates(std::vector<pb::QueuedPeerUpdate> updates) {
-  std::vector<Channel*> changed_channels;
+void PeerOutbox::send_updates(std::vector<pb::QueuedPeerUpdate> updates, Timestamp engine_time) {
   for (pb::QueuedPeerUpdate& update : updates) {
     auto& [destination, channel] = *channels_.try_emplace(update.destination()).first;
     if (channel.updates.empty()) {
@@ -111,21 +110,27 @@ void PeerOutbox::send_updates(std::vector<pb::QueuedPeerUpdate> updates) {
       subtract_size(channel, channel.updates.back());
       channel.updates.pop_back();
     }
-    const size_t size = update.ByteSizeLong();
+    // This also sets the cached size, which a move would not keep.
+    const size_t size = channel.updates.emplace_back(std::move(update)).ByteSizeLong();
     channel.size += size;
     backlog_size_ += size;
-    channel.updates.push_back(std::move(update));
     if (destination == kDirectoryName) {
       directory_handler_(channel.first_number + channel.updates.size() - 1, channel.updates.back());
     } else {
-      changed_channels.push_back(&channel);
+      if (channel.send_time == kMaxTimestamp) waiting_channels_.push_back(&channel);
+      channel.send_time = std::min(channel.send_time, channel.updates.back().send_time());
     }
   }
   while (backlog_size_ > kMaxPeerBacklogSize) {
-    drop_first_update(
-        std::ranges::max_element(channels_, {}, [](const auto& entry) { return entry.second.size; })->second);
+    const auto get_size = [](const auto& entry) { return entry.second->size; };
+    drop_first_update(*std::ranges::max_element(busy_channels_, {}, get_size)->second);
   }
-  for (Channel* channel : changed_channels) send_unsent(*channel);
+  std::erase_if(waiting_channels_, [&](Channel* channel) {
+    if (channel->send_time > engine_time) return false;
+    channel->send_time = kMaxTimestamp;
+    send_unsent(*channel);
+    return true;
+  });
 }
 
 void PeerOutbox::acknowledge_directory_updates(uint64_t last_number) {
@@ -172,26 +177,31 @@ Task<bool> PeerOutbox::send_request(Channel& channel, size_t size_limit) {
   request.set_first_number(std::max(channel.direct_end_number, channel.first_number));
   request.set_first_retained_number(channel.first_number);
   size_t index = request.first_number() - channel.first_number;
+  // Updates that an earlier request had are sent directly.
+  bool is_bundled = size_limit > 0 && request.first_number() >= channel.sent_end_number;
   for (size_t size = 0; index < channel.updates.size() && size < size_limit; ++index) {
-    *request.add_updates() = channel.updates[index].update();
-    size += channel.updates[index].ByteSizeLong();
+    is_bundled &= may_be_bundled(channel.updates[index]);
+    // Borrowed until the request is serialized.
+    request.mutable_updates()->UnsafeArenaAddAllocated(channel.updates[index].mutable_update());
+    size += channel.updates[index].GetCachedSize();
   }
   const uint64_t end_number = channel.next_unsent_number = channel.first_number + index;
   channel.sent_end_number = std::max(channel.sent_end_number, end_number);
 
   const std::string node = channel.updates.front().destination();
-  StatusOr<pb::Empty> response;
-  if (has_only_watermark(request)) {
-    response =
-        co_await context_.peers.call_bundled_rpc(node, node, kDeliverPeerUpdates, request, kRequestTimeout);
-  } else {
-    channel.direct_end_number = end_number;
-    response = co_await context_.peers.call_rpc(node, kDeliverPeerUpdates, request, kRequestTimeout);
-  }
+  is_bundled &= index == channel.updates.size();
+  if (!is_bundled) channel.direct_end_number = end_number;
+  Peers& peers = context_.peers;
+  Task<StatusOr<pb::Empty>> call =
+      is_bundled ? peers.call_bundled_rpc(node, node, kDeliverPeerUpdates, request, kRequestTimeout)
+                 : peers.call_rpc(node, kDeliverPeerUpdates, request, kRequestTimeout);
+  const int update_count = request.updates_size();
+  request.mutable_updates()->UnsafeArenaExtractSubrange(0, update_count, nullptr);
+  const StatusOr<pb::Empty> response = co_await call;
   if (response.ok()) last_acknowledgement_time_ = context_.loop.get_monotonic_time();
   if (response.ok() || !channel.is_optional) sites_.add_result(node, response.status());
   while (response.ok() && channel.first_number < end_number) remove_first_update(channel);
-  if (absl::IsFailedPrecondition(response.status()) && !request.updates().empty()) {
+  if (absl::IsFailedPrecondition(response.status()) && update_count > 0) {
     channel.last_received_number = std::max(channel.last_received_number, end_number - 1);
   } else if (!response.ok()) {
     channel.last_received_number = 0;
@@ -200,7 +210,7 @@ Task<bool> PeerOutbox::send_request(Channel& channel, size_t size_limit) {
 }
 
 void PeerOutbox::subtract_size(Channel& channel, const pb::QueuedPeerUpdate& update) {
-  const size_t size = update.ByteSizeLong();
+  const size_t size = update.GetCachedSize();
   channel.size -= size;
   backlog_size_ -= size;
 }
@@ -253,8 +263,8 @@ void PeerOutbox::save_cursors(pb::BatchMetadata& metadata) const {
 }
 
 void PeerOutbox::save_updates(pb::LogCheckpoint& checkpoint) const {
-  for (const auto& [destination, channel] : channels_) {
-    checkpoint.mutable_peer_updates()->Add(channel.updates.begin(), channel.updates.end());
+  for (const auto& [destination, channel] : busy_channels_) {
+    checkpoint.mutable_peer_updates()->Add(channel->updates.begin(), channel->updates.end());
   }
 }
 
