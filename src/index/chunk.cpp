@@ -73,4 +73,10 @@ Status decompress_chunk(std::string_view chunk_key, std::string_view chunk, std:
   return is_valid ? absl::OkStatus() : absl::DataLossError("an index chunk is malformed");
 }
 
+bool decompress_copied_chunk(const pb::RowDigest& copy, std::string& values) {
+  const size_t offset = values.size();
+  return decompress_chunk(make_chunk_key(copy), copy.chunk(), values).ok() &&
+         hash_text(std::string_view(values).substr(offset)) == copy.digest();
+}
+
 }  // namespace callcap

@@ -12,9 +12,7 @@ std::optional<CopiedRow> prepare_row(std::span<const pb::RowDigest* const> chunk
   std::string seals;
   for (const pb::RowDigest* listed : chunks) {
     std::string values;
-    if (!decompress_chunk(make_chunk_key(*listed), listed->chunk(), values).ok() ||
-        make_row_digest(row.key, values).digest() != listed->digest())
-      return std::nullopt;
+    if (!decompress_copied_chunk(*listed, values)) return std::nullopt;
     const LegRowSummary summary = summarize_leg_row(values);
     seals += summary.search_values;
     row.chunks.push_back({*listed, "", summary.last_time});

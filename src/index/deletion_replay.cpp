@@ -41,7 +41,8 @@ StatusOr<pb::RowBatch> find_missing_entries(const RowStore& rows, const pb::Dele
     if (std::ranges::count(stored, entry.values(), &pb::DeletionLogEntry::values) == 0)
       *candidates.add_rows() = make_row(entry.key(), entry.values());
   }
-  return rows.find_missing_values(candidates);
+  ASSIGN_OR_RETURN(MissingValues missing, rows.find_missing_values(candidates));
+  return std::move(missing.batch);
 }
 
 }  // namespace

@@ -281,19 +281,25 @@ Task<Status> PeerRepair::copy_window(std::span<const std::string> keys) {
   co_return status;
 }
 
-Task<Status> PeerRepair::copy_rows(std::span<const std::string> keys) {
+Task<Status> PeerRepair::copy_rows(std::span<const std::string> keys, bool accepts_chunks) {
   pb::ReadRowsRequest request;
   request.set_epoch(epoch_);
   request.mutable_selection()->mutable_keys()->Assign(keys.begin(), keys.end());
+  request.mutable_selection()->set_accepts_chunks(accepts_chunks);
   CO_ASSIGN_OR_RETURN(const auto response,
                       co_await context_.peers.call_rpc(cursor_.peer(), kCopyRows, {request, {SharedBytes()}},
                                                        kRepairRpcTimeout));
-  CO_ASSIGN_OR_RETURN(const pb::RowBatch missing, co_await read_store([&] {
-                        return replica_.get_store().find_missing_values(response);
-                      }));
-  if (missing.rows().empty()) co_return absl::OkStatus();
-  repaired_row_count_ += missing.rows_size();
-  co_return co_await replica_.write_batches({missing.SerializeAsString()});
+  StatusOr<MissingValues> missing =
+      co_await read_store([&] { return replica_.get_store().find_missing_values(response); });
+  // The peer then decodes the chunk itself, and salvages its tables if it cannot either.
+  if (accepts_chunks && absl::IsInvalidArgument(missing.status()))
+    co_return co_await copy_rows(keys, /*accepts_chunks=*/false);
+  CO_RETURN_IF_ERROR(missing.status());
+  if (missing->batch.rows().empty()) co_return absl::OkStatus();
+  repaired_row_count_ += missing->batch.rows_size();
+  CO_RETURN_IF_ERROR(co_await replica_.write_batches({missing->batch.SerializeAsString()}));
+  replica_.get_store().attach_chunks(std::move(missing->chunks));
+  co_return absl::OkStatus();
 }
 
 }  // namespace callcap

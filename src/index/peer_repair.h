@@ -65,7 +65,7 @@ class PeerRepair {
   Task<Status> repair_rows(std::span<const std::string> keys);
   void adapt_window(size_t row_count, Timestamp start_time, const Status& status);
   Task<Status> copy_window(std::span<const std::string> keys);
-  Task<Status> copy_rows(std::span<const std::string> keys);
+  Task<Status> copy_rows(std::span<const std::string> keys, bool accepts_chunks = true);
 
   NodeContext& context_;
   Replica& replica_;

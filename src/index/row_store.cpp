@@ -177,16 +177,18 @@ StatusOr<bool> RowStore::flush_due_rows(Timestamp now) {
 Status RowStore::store_rows(const std::vector<pb::Row>& rows, Timestamp now) {
   RETURN_IF_ERROR(calls_.apply_rows());
   const auto is_unsealed = [this](const LegId& leg) { return unsealed_legs_.contains_leg(leg); };
-  const absl::Cleanup clear_marks = [&] { buffer_.clear_whole_marks(list_row_keys(rows, &pb::Row::key)); };
-  if (buffer_.get_oldest_file_id() > last_replayed_file_id_) return table_.store_rows(rows, is_unsealed, now);
+  const std::vector<std::string> keys = list_row_keys(rows, &pb::Row::key);
+  const absl::Cleanup clear_marks = [&] { buffer_.clear_whole_marks(keys); };
+  if (buffer_.get_oldest_file_id() > last_replayed_file_id_)
+    return table_.store_rows(rows, is_unsealed, now, buffer_.take_chunks(keys));
   // The journal also has values that were stored before the restart.
   std::vector<pb::Row> new_rows;
   for (const pb::Row& row : rows) {
-    ASSIGN_OR_RETURN(const pb::Row stored, table_.read_row(row.key()));
+    ASSIGN_OR_RETURN(const pb::Row stored, table_.read_row(row.key(), row.values()));
     new_rows.push_back(make_row(row.key(), subtract_values(merge_values(row.key(), row.values()),
                                                            merge_values(row.key(), stored.values()))));
   }
-  return table_.store_rows(new_rows, is_unsealed, now);
+  return table_.store_rows(new_rows, is_unsealed, now, buffer_.take_chunks(keys));
 }
 
 StatusOr<std::vector<std::string>> RowStore::store_copied_rows(size_t shard, std::vector<CopiedRow> rows,
@@ -313,7 +315,7 @@ StatusOr<pb::Row> RowStore::read_row(const std::string& key) const {
 StatusOr<pb::Row> RowStore::read_unmerged_row(const std::string& key) const {
   WriteBuffer::BufferedRow buffered = buffer_.get_row(key);
   if (buffered.is_whole) return make_row(key, std::move(buffered.values));
-  ASSIGN_OR_RETURN(pb::Row row, table_.read_row(key));
+  ASSIGN_OR_RETURN(pb::Row row, table_.read_row(key, buffered.values));
   if (buffered.values.empty()) return row;
   if (!row.values().empty()) {
     row.mutable_values()->append(buffered.values);
@@ -355,11 +357,29 @@ StatusOr<pb::ReadRowsResponse> RowStore::read_range(const KeyRange& range, size_
   return response;
 }
 
+StatusOr<bool> RowStore::append_row_chunks(const std::string& key, pb::ReadRowsResponse& response) const {
+  // A larger row may be oversized, which only its values show.
+  constexpr size_t kMaxSize = kMaxRowSize / 64;
+  if (!is_leg_key(key)) return false;
+  WriteBuffer::BufferedRow buffered = buffer_.get_row(key);
+  if (buffered.is_whole || buffered.values.size() > kMaxSize) return false;
+  ASSIGN_OR_RETURN(auto chunks, table_.read_chunks(key, kMaxSize));
+  if (!chunks) return false;
+  if (!chunks->empty() || !buffered.values.empty())
+    *response.add_rows() = make_row(key, std::move(buffered.values));
+  for (pb::RowDigest& chunk : *chunks) *response.add_chunks() = std::move(chunk);
+  return true;
+}
+
 StatusOr<pb::ReadRowsResponse> RowStore::read_rows(const pb::RowSelection& selection) const {
   if (selection.row_limit() != 0)
     return read_range({selection.range_start(), selection.range_end()}, selection.row_limit());
   pb::ReadRowsResponse response;
   for (const std::string& key : selection.keys()) {
+    if (selection.accepts_chunks()) {
+      ASSIGN_OR_RETURN(const bool is_appended, append_row_chunks(key, response));
+      if (is_appended) continue;
+    }
     ASSIGN_OR_RETURN(pb::Row row, read_row(key));
     if (row.is_oversized() || !row.values().empty()) *response.add_rows() = std::move(row);
   }
@@ -427,17 +447,28 @@ StatusOr<std::vector<std::string>> RowStore::find_differing_keys(const pb::ListD
   return std::vector<std::string>(keys.begin(), keys.end());
 }
 
-StatusOr<pb::RowBatch> RowStore::find_missing_values(const pb::ReadRowsResponse& response) const {
-  pb::RowBatch missing;
+StatusOr<MissingValues> RowStore::find_missing_values(const pb::ReadRowsResponse& response) const {
+  MissingValues missing;
+  auto chunk = response.chunks().begin();
   for (const pb::Row& row : response.rows()) {
+    // It is read first, so it has each chunk that is found below, even if that then expires.
     ASSIGN_OR_RETURN(const pb::Row local, read_row(row.key()));
+    std::string peer_values = row.values();
+    const auto first_chunk = chunk;
+    for (; chunk != response.chunks().end() && chunk->key() == row.key() && is_leg_key(row.key()); ++chunk) {
+      ASSIGN_OR_RETURN(const bool is_stored, table_.contains_chunk(*chunk));
+      if (!is_stored && !decompress_copied_chunk(*chunk, peer_values))
+        return absl::InvalidArgumentError("a chunk of the peer does not match its digest");
+    }
+    if (peer_values.empty() || peer_values.size() > kMaxRowSize) continue;
     std::string values =
-        subtract_values(merge_values(row.key(), local.values() + row.values()), local.values());
+        subtract_values(merge_values(row.key(), local.values() + peer_values), local.values());
     // The local values can expire before the keep record is stored.
     if (get_table(row.key()) == Table::kLegs && contains_fact(values, {pb::Record::kKeep}))
       values += local.values();
-    if (!values.empty() && !local.is_oversized())
-      *missing.add_rows() = make_row(row.key(), std::move(values));
+    if (values.empty() || local.is_oversized()) continue;
+    if (chunk - first_chunk == 1 && row.values().empty()) missing.chunks.push_back(*first_chunk);
+    *missing.batch.add_rows() = make_row(row.key(), std::move(values));
   }
   return missing;
 }

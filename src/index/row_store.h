@@ -16,6 +16,11 @@ inline constexpr Timestamp kLostWritesMark = -1;
 // Returns an empty message if none was saved. That of a standalone node has no cursors.
 StatusOr<pb::RepairProgress> read_progress(KeyValueStore& store);
 
+struct MissingValues {
+  pb::RowBatch batch;
+  std::vector<pb::RowDigest> chunks;  // Verified. Each is the peer's whole row for one of `batch`.
+};
+
 // The local storage of a replica: journal, write buffer and tables. Methods block. Any
 // number of threads may read while one thread writes and another maintains.
 class RowStore {
@@ -71,8 +76,11 @@ class RowStore {
   // Returns the keys of the listed rows in which the peer may have values that this store lacks.
   StatusOr<std::vector<std::string>> find_differing_keys(const pb::ListDigestsResponse& listing,
                                                          bool is_table_page) const;
-  // Returns the values of `response` that this store lacks.
-  StatusOr<pb::RowBatch> find_missing_values(const pb::ReadRowsResponse& response) const;
+  // Returns the values of `response` that this store lacks, or InvalidArgument if one of its chunks is
+  // malformed.
+  StatusOr<MissingValues> find_missing_values(const pb::ReadRowsResponse& response) const;
+  // Call it after writing the batch of MissingValues. Does not block.
+  void attach_chunks(std::vector<pb::RowDigest> chunks) { buffer_.attach_chunks(std::move(chunks)); }
 
   CallTable& get_call_table() { return calls_; }
   UnsealedLegs& get_unsealed_legs() { return unsealed_legs_; }
@@ -85,6 +93,8 @@ class RowStore {
   StatusOr<pb::Row> read_unmerged_row(const std::string& key) const;
   StatusOr<std::string> read_unmerged_values(const std::string& key) const;
   StatusOr<pb::Row> read_uncached_row(const std::string& key) const;
+  // Returns false, and appends nothing, if the row must be read as values.
+  StatusOr<bool> append_row_chunks(const std::string& key, pb::ReadRowsResponse& response) const;
   StatusOr<pb::ReadRowsResponse> read_range(const KeyRange& range, size_t limit) const;
 
   KeyValueStore& store_;

@@ -79,6 +79,7 @@ struct RowTable::Update {
   std::vector<Mutation> mutations;
   pb::RowDigestList changes;
   std::map<int64_t, pb::RowDigestList> expiries;  // By the minute in which retention starts.
+  ChunksByKey verified_chunks;
 };
 
 StatusOr<std::vector<std::string>> RowTable::open_table(Timestamp now) {
@@ -116,9 +117,9 @@ StatusOr<std::vector<std::string>> RowTable::open_table(Timestamp now) {
   return unsealed_keys;
 }
 
-Status RowTable::store_rows(const std::vector<pb::Row>& rows, const LegPredicate& is_unsealed,
-                            Timestamp now) {
-  Update update{.now = now};
+Status RowTable::store_rows(const std::vector<pb::Row>& rows, const LegPredicate& is_unsealed, Timestamp now,
+                            ChunksByKey verified_chunks) {
+  Update update{.now = now, .verified_chunks = std::move(verified_chunks)};
   for (const pb::Row& row : rows) RETURN_IF_ERROR(add_row(row, is_unsealed, update));
   return write_update(update);
 }
@@ -228,7 +229,10 @@ void RowTable::erase_range(KeyRange range, Update& update) {
 
 void RowTable::add_chunk(const std::string& key, const std::string& values, Timestamp retention_start,
                          Update& update) {
-  add_compressed_chunk(make_row_digest(key, values), compress_chunk(key, values), retention_start, update);
+  const pb::RowDigest digest = make_row_digest(key, values);
+  const auto verified = update.verified_chunks.extract(make_chunk_key(digest));
+  add_compressed_chunk(digest, verified ? std::move(verified.mapped()) : compress_chunk(key, values),
+                       retention_start, update);
 }
 
 void RowTable::add_compressed_chunk(const pb::RowDigest& chunk, std::string content,
@@ -340,13 +344,20 @@ Status RowTable::confirm_purges() {
                                 : absl::OkStatus();
 }
 
-StatusOr<pb::Row> RowTable::read_row(const std::string& key) const {
-  ASSIGN_OR_RETURN(std::vector<pb::Row> rows, read_rows(get_row_range(key), 1));
+StatusOr<pb::Row> RowTable::read_row(const std::string& key, std::string_view known_values) const {
+  ASSIGN_OR_RETURN(std::vector<pb::Row> rows, read_rows(get_row_range(key), 1, known_values));
   return rows.empty() ? make_row(key, "") : std::move(rows.front());
 }
 
-StatusOr<std::vector<pb::Row>> RowTable::read_rows(const KeyRange& range, size_t limit) const {
+StatusOr<std::vector<pb::Row>> RowTable::read_rows(const KeyRange& range, size_t limit,
+                                                   std::string_view known_values) const {
   std::vector<pb::Row> rows;
+  std::string merged_values;
+  const auto is_known = [&](std::string_view chunk_key) {
+    if (known_values.empty() || get_table(chunk_key) != Table::kLegs) return false;
+    if (merged_values.empty()) merged_values = merge_values(chunk_key, known_values);
+    return hash_text(merged_values) == decode_key_integer(chunk_key, kLegKeySize);
+  };
   Status status;
   RETURN_IF_ERROR(store_.scan_range(range, [&](std::string_view chunk_key, std::string_view chunk) {
     const std::string_view key = get_chunk_row_key(chunk_key);
@@ -355,7 +366,11 @@ StatusOr<std::vector<pb::Row>> RowTable::read_rows(const KeyRange& range, size_t
       rows.push_back(make_row(std::string(key), ""));
     }
     pb::Row& row = rows.back();
-    if (!row.is_oversized()) status = chunk_cache_.append_values(chunk_key, chunk, *row.mutable_values());
+    if (!row.is_oversized() && is_known(chunk_key)) {
+      row.mutable_values()->append(merged_values);
+    } else if (!row.is_oversized()) {
+      status = chunk_cache_.append_values(chunk_key, chunk, *row.mutable_values());
+    }
     if (row.values().size() > kMaxRowSize) {
       row.set_is_oversized(true);
       row.clear_values();
@@ -364,6 +379,18 @@ StatusOr<std::vector<pb::Row>> RowTable::read_rows(const KeyRange& range, size_t
   }));
   RETURN_IF_ERROR(status);
   return rows;
+}
+
+StatusOr<std::optional<std::vector<pb::RowDigest>>> RowTable::read_chunks(const std::string& key,
+                                                                          size_t max_size) const {
+  std::vector<pb::RowDigest> chunks;
+  size_t size = 0;
+  RETURN_IF_ERROR(
+      store_.scan_range(get_row_range(key), [&](std::string_view chunk_key, std::string_view chunk) {
+        chunks.emplace_back(get_chunk_digest(chunk_key, chunk)).set_chunk(chunk.data(), chunk.size());
+        return (size += chunk.size()) <= max_size;
+      }));
+  return size <= max_size ? std::optional(std::move(chunks)) : std::nullopt;
 }
 
 StatusOr<std::vector<std::string>> RowTable::list_chunk_keys(const std::string& first_row_key,

@@ -5,6 +5,7 @@
 #include <atomic>
 
 #include "base/range_set.h"
+#include "index/chunk.h"
 #include "index/chunk_cache.h"
 #include "index/copied_rows.h"
 #include "index/search_key_sweep.h"
@@ -35,7 +36,9 @@ class RowTable {
 
   // Checks the format version. Returns the keys of the rows that were unsealed when they were last stored.
   StatusOr<std::vector<std::string>> open_table(Timestamp now);
-  Status store_rows(const std::vector<pb::Row>& rows, const LegPredicate& is_unsealed, Timestamp now);
+  // `verified_chunks` spares coding the values that one of them has.
+  Status store_rows(const std::vector<pb::Row>& rows, const LegPredicate& is_unsealed, Timestamp now,
+                    ChunksByKey verified_chunks = {});
   // Removes those of `rows` of which the table has a chunk, or of which a chunk has expired.
   Status remove_unstorable_rows(std::vector<CopiedRow>& rows, Timestamp now) const;
   // Writes `rows` and `mutations` atomically. Leaves only the keys of `rows` valid.
@@ -57,9 +60,13 @@ class RowTable {
 
   // Returns the keys of the leg rows in `store` that have a keep record or a tombstone.
   static StatusOr<std::vector<std::string>> list_kept_and_deleted_keys(KeyValueStore& store);
-  // Returned values are not canonical.
-  StatusOr<pb::Row> read_row(const std::string& key) const;
-  StatusOr<std::vector<pb::Row>> read_rows(const KeyRange& range, size_t limit) const;
+  // Returned values are not canonical. A chunk that has just the `known_values` is not decoded.
+  StatusOr<pb::Row> read_row(const std::string& key, std::string_view known_values = {}) const;
+  StatusOr<std::vector<pb::Row>> read_rows(const KeyRange& range, size_t limit,
+                                           std::string_view known_values = {}) const;
+  // Returns the chunks of a leg row with their content, or nothing if that exceeds `max_size`.
+  StatusOr<std::optional<std::vector<pb::RowDigest>>> read_chunks(const std::string& key,
+                                                                  size_t max_size) const;
   // Returns the chunk keys of a range of leg rows in their order, or the first ones if they are many.
   StatusOr<std::vector<std::string>> list_chunk_keys(const std::string& first_row_key,
                                                      const std::string& last_row_key) const;

@@ -125,6 +125,25 @@ void WriteBuffer::remove_shards(ShardMask shards) {
   });
 }
 
+void WriteBuffer::attach_chunks(std::vector<pb::RowDigest> verified_chunks) {
+  const std::lock_guard lock(mutex_);
+  for (pb::RowDigest& chunk : verified_chunks) {
+    if (Entry* entry = find_entry(chunk.key()))
+      entry->verified_chunk = std::make_unique<pb::RowDigest>(std::move(chunk));
+  }
+}
+
+ChunksByKey WriteBuffer::take_chunks(std::span<const std::string> keys) {
+  const std::lock_guard lock(mutex_);
+  ChunksByKey chunks;
+  for (const std::string& key : keys) {
+    Entry* entry = find_entry(key);
+    if (const auto chunk = entry ? std::move(entry->verified_chunk) : nullptr)
+      chunks[make_chunk_key(*chunk)] = std::move(*chunk->mutable_chunk());
+  }
+  return chunks;
+}
+
 void WriteBuffer::mark_whole_row(std::string_view key, uint64_t store_count) {
   const std::lock_guard lock(mutex_);
   if (Entry* entry = find_entry(key); entry && store_count == store_count_) entry->is_whole = true;

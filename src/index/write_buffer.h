@@ -5,7 +5,7 @@
 
 #include <mutex>
 
-#include "index/row.h"
+#include "index/chunk.h"
 
 namespace callcap {
 
@@ -24,6 +24,10 @@ class WriteBuffer {
   void retry_rows(const std::vector<pb::Row>& rows);
   // Must not be called while rows from take_due_rows are outstanding.
   void remove_shards(ShardMask shards);
+
+  // Keeps each of the `verified_chunks` with its row, if that is buffered, until take_chunks.
+  void attach_chunks(std::vector<pb::RowDigest> verified_chunks);
+  ChunksByKey take_chunks(std::span<const std::string> keys);
 
   struct BufferedRow {
     std::string values;
@@ -52,6 +56,7 @@ class WriteBuffer {
     Timestamp journal_file_id = kMaxTimestamp;  // The oldest that has one of `values`.
     Timestamp due_time = kMaxTimestamp;
     bool is_whole = false;
+    std::unique_ptr<pb::RowDigest> verified_chunk;
   };
 
   // The first bytes of Entry::key, so that most comparisons need no further cache miss, and a view of it.

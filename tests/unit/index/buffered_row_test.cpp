@@ -74,6 +74,19 @@ TEST_F(BufferedRowTest, FlushDuringAReadHidesNoChunkFromLaterReads) {
   EXPECT_EQ(count_records(), 2u);
 }
 
+// After a restart, the journal has the values of most recently stored chunks.
+TEST_F(BufferedRowTest, ChunkThatEqualsTheBufferedValuesIsNotDecoded) {
+  write_fragment("first");
+  flush_rows();
+  const pb::Row row = make_record_row(leg.make_fragment("first", leg.start));
+  const std::string chunk_key = make_chunk_key(make_row_digest(row.key(), row.values()));
+  ASSERT_TRUE(store.write_batch({{Mutation::Kind::kPut, chunk_key, "malformed"}}).ok());
+  write_fragment("first");
+  EXPECT_EQ(count_records(), 1u);
+  write_fragment("second");
+  EXPECT_TRUE(absl::IsDataLoss(rows.read_row(row.key()).status()));
+}
+
 TEST(WriteBufferTest, RowThatGrowsDuringItsFlushIsNoLongerWhole) {
   const std::array keys = {make_leg_key({1, 2})};
   const std::array values = {RowView{keys[0], "\x01x"}};

@@ -1,3 +1,4 @@
+#include "cluster/compression.h"
 #include "index/chunk.h"
 #include "index/row_store.h"
 #include "runtime/posix_disk.h"
@@ -40,6 +41,49 @@ TEST_F(TableCopyTest, EmptyReplicaGetsEachRowOnceWithoutItsJournal) {
   cluster->run_for(2 * kMinute);
   EXPECT_EQ(count_caller_attempts(), 1000);
   EXPECT_EQ(export_call_ids().size(), 1000u);
+}
+
+// A row whose chunk is a zstd frame shows whether it was copied or coded again.
+TEST_F(TableCopyTest, RepairStoresAChunkUnchanged) {
+  start_with_edge();
+  cluster->run_for(kMinute);
+  get_node("index3").kill_process();
+  publish_failovers("call", 2, kMillisecond);
+  cluster->run_for(2 * kMinute);
+  const std::vector<std::string> keys = list_keys("index1", "e");
+  ASSERT_EQ(keys.size(), 2u);
+  const auto get_store = [&](const char* node) { return &get_node(node).get_roles<IndexProcess>()->store; };
+  const std::string intact_chunk = **get_store("index2")->get_value(keys[1]);
+  std::string values;
+  ASSERT_TRUE(decompress_chunk(keys[0], **get_store("index1")->get_value(keys[0]), values).ok());
+  const std::string frame = compress_frame(values);
+  for (const char* node : {"index1", "index2"})
+    ASSERT_TRUE(get_store(node)->write_batch({{Mutation::Kind::kPut, keys[0], frame}}).ok());
+  get_node("index3").start_process();
+  cluster->run_for(kMinute);
+  EXPECT_EQ(get_store("index3")->get_value(keys[0]).value(), frame);
+  EXPECT_EQ(get_store("index3")->get_value(keys[1]).value(), intact_chunk);
+}
+
+TEST_F(TableCopyTest, RepairMakesThePeerWithAMalformedChunkReplaceItsTables) {
+  start_with_edge();
+  cluster->run_for(kMinute);
+  get_node("index3").kill_process();
+  publish_failovers("call", 1, kMillisecond);
+  cluster->run_for(2 * kMinute);
+  const std::string key = list_keys("index1", "e").at(0);
+  const auto get_store = [&](const char* node) { return &get_node(node).get_roles<IndexProcess>()->store; };
+  const std::string intact_chunk = **get_store("index1")->get_value(key);
+  ASSERT_TRUE(
+      get_store("index1")->write_batch({{Mutation::Kind::kPut, key, intact_chunk.substr(0, 20)}}).ok());
+  get_node("index2").kill_process();
+  get_node("index3").start_process();
+  cluster->run_for(30 * kSecond);
+  EXPECT_THAT(list_keys("index3", "e"), IsEmpty());
+  get_node("index2").start_process();
+  cluster->run_for(2 * kMinute);
+  for (const char* node : {"index1", "index3"})
+    EXPECT_EQ(get_store(node)->get_value(key).value(), intact_chunk);
 }
 
 TEST_F(TableCopyTest, CopiedRowsSurviveAPowerLossAtAnyTime) {
