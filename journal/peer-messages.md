@@ -29,6 +29,8 @@ The outbox already sent one request per peer and poll. **Batching per peer canno
 | A wait for a future or condition is an element of an intrusive list, and so is a spawned task | Allocations per wait for a response, without its timer | 5 | 0 |
 | The outbox serializes updates without a copy, and authorization parses only their sender | Not measured alone | | |
 
+These are counts from one run each. The allocations are counted from the code. **The gain in CPU time is not measured**: a pair of 66-node clusters on four shared cores shed calls in both builds.
+
 The engine gives each update a send time, and the outbox holds it. So an update that waits is in the capture log like any unacknowledged one, and neither the protocol nor a checkpoint of the engine changed.
 The engines' unit tests now deliver updates with the same delay.
 
