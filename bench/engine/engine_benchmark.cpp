@@ -4,11 +4,14 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <chrono>
 #include <ctime>
 #include <numeric>
 #include <random>
+#include <thread>
 
 #include "../benchmark_size.h"
+#include "base/time_units.h"
 #include "correlate/engine.h"
 #include "unit/correlate/packet_builder.h"
 
@@ -22,6 +25,7 @@ constexpr size_t kFrameSize = 214;
 constexpr size_t kPollSize = 1024;
 constexpr std::string_view kProxy = "198.18.0.1";
 constexpr std::string_view kRelay = "198.18.1.1";
+constexpr std::string_view kRelayCore = "198.18.1.2";
 
 double get_thread_seconds() {
   timespec time{};
@@ -36,7 +40,8 @@ double get_other_thread_seconds() {
 std::shared_ptr<Topology> make_topology() {
   auto topology = std::make_shared<Topology>();
   topology->add_address(*parse_ip_address(kProxy), {"proxy", *parse_ip_address(kProxy)});
-  topology->add_address(*parse_ip_address(kRelay), {"relay", *parse_ip_address(kRelay)});
+  for (const std::string_view address : {kRelay, kRelayCore})
+    topology->add_address(*parse_ip_address(address), {"relay", *parse_ip_address(address)});
   return topology;
 }
 
@@ -106,8 +111,8 @@ class RelayLoad {
     CallState& call = calls_[index];
     const Endpoint caller =
         make_endpoint(fmt::format("198.19.{}.{}", index / 250, index % 250), 2 + 2 * (random_() % 30000));
-    const Endpoint access = make_endpoint(kRelay, 10000 + 4 * index);
-    const Endpoint core = make_endpoint(kRelay, 10002 + 4 * index);
+    const Endpoint access = make_endpoint(kRelay, 10000 + 2 * index);
+    const Endpoint core = make_endpoint(kRelayCore, 10000 + 2 * index);
     const Endpoint callee = make_endpoint("198.19.200.1", 2 + 2 * (++call_number_ % 30000));
     const auto send_sip = [&](SipStep step) {
       const bool is_forward = is_request(step);
@@ -146,7 +151,7 @@ class RelayLoad {
   }
 
   Engine proxy_{{.node = "proxy", .interfaces = {{"eth0"}}}, make_topology()};
-  Engine relay_{{.node = "relay", .interfaces = {{"eth0"}}}, make_topology()};
+  Engine relay_{{.node = "relay", .interfaces = {{"eth0"}}, .memory_limit = size_t{8} << 30}, make_topology()};
   std::mt19937 random_{1};
   std::vector<CallState> calls_;
   Bytes ring_ = Bytes(kPollSize * kFrameSize);
@@ -181,6 +186,31 @@ void run_relay(benchmark::State& state) {
   state.counters["checkpoint_ms"] = (get_thread_seconds() - start) * 1e3;
 }
 
+// Runs three slices in real time. The rings must hold the packets of the longest lag.
+void run_paced_relay(benchmark::State& state) {
+  constexpr int kRoundCount = 3 * kSliceDuration / kPacketInterval;
+  RelayLoad load(state.range(0));
+  for (int round = 0; round < kRoundsPerCall + 500; ++round) load.run_round();
+  load.measurement = {};
+  const double initial_cut_seconds = get_other_thread_seconds();
+  std::chrono::duration<double, std::milli> longest_lag{};
+  for ([[maybe_unused]] const auto iteration : state) {
+    auto due_time = std::chrono::steady_clock::now();
+    for (int round = 0; round < kRoundCount; ++round) {
+      load.run_round();
+      longest_lag = std::max<decltype(longest_lag)>(longest_lag, std::chrono::steady_clock::now() - due_time);
+      std::this_thread::sleep_until(due_time += std::chrono::microseconds(reduce_size(kPacketInterval)));
+    }
+  }
+  const double seconds = to_seconds(kRoundCount * kPacketInterval);
+  state.counters["capture_cores"] = load.measurement.seconds / seconds;
+  state.counters["cut_cores"] = (get_other_thread_seconds() - initial_cut_seconds) / seconds;
+  state.counters["longest_call_ms"] = load.measurement.longest_call_seconds * 1e3;
+  state.counters["emitted_share"] = 1.0 * load.measurement.emitted_count / load.measurement.observation_count;
+  state.counters["longest_lag_ms"] = longest_lag.count();
+}
+
+BENCHMARK(run_paced_relay)->Arg(reduce_size(20000))->Iterations(1)->Unit(benchmark::kMillisecond);
 BENCHMARK(run_relay)
     ->Arg(reduce_size(2000))
     ->Arg(reduce_size(10000))

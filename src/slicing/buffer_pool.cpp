@@ -105,6 +105,7 @@ void BufferPool::free_unused_chunks() {
 
 PooledBuffer BufferArena::allocate_buffer(size_t size) {
   if (size > kChunkSize / 8) return allocate_unpooled_buffer(size);
+  const std::lock_guard lock(mutex_);
   if (remainder_.view.size() < size) remainder_ = pool_->allocate_chunk();
   return {remainder_.owner, std::exchange(remainder_.view, remainder_.view.subspan(size)).first(size)};
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
 
 #include "base/bytes.h"
 
@@ -34,7 +35,7 @@ class BufferPool {
   std::shared_ptr<FreeList> free_list_;
 };
 
-// Divides the chunks of a pool into small buffers. One thread uses it at a time.
+// Divides the chunks of a pool into small buffers. Thread-safe.
 class BufferArena {
  public:
   // `pool` must outlive the last allocate_buffer.
@@ -44,6 +45,7 @@ class BufferArena {
 
  private:
   BufferPool* pool_;
+  std::mutex mutex_;
   PooledBuffer remainder_;
 };
 

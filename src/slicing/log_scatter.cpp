@@ -1,17 +1,14 @@
 #include "slicing/log_scatter.h"
 
+#include "base/parallel.h"
+#include "slicing/log_decoder.h"
+
 namespace callcap {
 namespace {
 
 // With more tracks, a prefetched destination leaves the L2 cache before the track's next packet.
 constexpr size_t kMaxCachedTrackCount = 6000;
 constexpr size_t kPayloadPrefetchDistance = 160;
-
-struct PacketVisitor {
-  void add_track(uint32_t /*track*/, const log_format::TrackDefinition& /*definition*/,
-                 ByteView /*header*/) const {}
-  void add_control(log_format::ControlType /*type*/, ByteView /*body*/) const {}
-};
 
 }  // namespace
 
@@ -67,105 +64,148 @@ void LogScatter::add_tracks() {
   }
 }
 
-// The rank is the packet's order among all observations with its time, because a later link can join any two
-// calls.
-inline uint16_t LogScatter::take_tie_rank(Timestamp time) {
-  if (std::exchange(time_, time) != time) return node_rank_ = 0;
-  return node_rank_ += node_rank_ < UINT16_MAX;
-}
+// Reads the log once, and writes the packets of the tracks that have a builder in `targets`.
+class LogScatter::Pass {
+ public:
+  // `payloads` are by builder index.
+  Pass(const LogSlice& log, std::vector<Target> targets, std::span<PayloadBuffer> payloads)
+      : chunks_(log.chunks),
+        slice_start_(get_slice_start(log.slice)),
+        targets_(std::move(targets)),
+        payloads_(payloads),
+        decoder_(log.max_copy_distance) {}
 
-// The tag of a payload holds the builder that has it and its offset there.
-[[gnu::always_inline]] inline uint32_t LogScatter::store_payload(const LoggedPacket& packet,
-                                                                 uint32_t builder_index) {
-  if (!packet.payload_tag) return payloads_[builder_index].append_payload(packet.payload);
-  if (*packet.payload_tag >> 32 != builder_index)
-    *packet.payload_tag =
-        uint64_t{builder_index} << 32 | payloads_[builder_index].append_payload(packet.payload);
-  return static_cast<uint32_t>(*packet.payload_tag);
-}
-
-[[gnu::always_inline]] inline void LogScatter::write_packet(const LoggedPacket& packet) {
-  Target& target = targets_[packet.track];
-  const uint16_t tie_rank = take_tie_rank(packet.time);
-  if (target.builder_index == 0) return;
-  PacketRecord record = packet.make_record();
-  record.time_offset = packet.time - slice_start_;
-  record.tie_rank = tie_rank;
-  record.payload_offset = store_payload(packet, target.builder_index);
-  store_unaligned(target.next_record, record);
-  target.next_record += sizeof(record);
-}
-
-// Each pass prefetches the memory that the next one uses.
-void LogScatter::scatter_block() {
-  const std::span packets(block_.data(), std::exchange(block_size_, 0));
-  for (const LoggedPacket& packet : packets) {
-    const Target& target = targets_[packet.track];
-    __builtin_prefetch(&payloads_[target.builder_index]);
-    prefetch_line(target.next_record, sizeof(PacketRecord) - 1);
+  void scatter_chunks() {
+    targets_.size() <= kMaxCachedTrackCount ? decode_chunks(Visitor<&Pass::write_and_prefetch>{*this})
+                                            : decode_chunks(Visitor<&Pass::add_to_block>{*this});
   }
-  for (const LoggedPacket& packet : packets) {
-    if (!packet.is_copy) payloads_[targets_[packet.track].builder_index].prefetch_end();
-  }
-  for (const LoggedPacket& packet : packets) write_packet(packet);
-}
 
-// Prefetches the destinations of a block of packets, and then writes them.
-struct LogScatter::BlockVisitor : PacketVisitor {
-  LogScatter& scatter;
+ private:
+  template <auto kAddPacket>
+  struct Visitor {
+    Pass& pass;
 
-  [[gnu::always_inline]] void add_packet(const LoggedPacket& packet) const {
-    __builtin_prefetch(&scatter.targets_[packet.track]);
-    scatter.block_[scatter.block_size_++] = packet;
-    if (scatter.block_size_ == scatter.block_.size()) scatter.scatter_block();
-  }
-};
+    void add_track(uint32_t /*track*/, const log_format::TrackDefinition& /*definition*/,
+                   ByteView /*header*/) const {}
+    void add_control(log_format::ControlType /*type*/, ByteView /*body*/) const {}
+    [[gnu::always_inline]] void add_packet(const LoggedPacket& packet) const { (pass.*kAddPacket)(packet); }
+  };
 
-// Writes each packet at once, and prefetches the destinations of the next ones of its track and fragment.
-struct LogScatter::DirectVisitor : PacketVisitor {
-  LogScatter& scatter;
-
-  [[gnu::always_inline]] void add_packet(const LoggedPacket& packet) const {
-    scatter.write_packet(packet);
-    const Target& target = scatter.targets_[packet.track];
-    prefetch_line(target.next_record, kCacheLineSize);
-    if (!packet.is_copy) scatter.payloads_[target.builder_index].prefetch_end(kPayloadPrefetchDistance);
-  }
-};
-
-void LogScatter::decode_chunks(auto visitor) {
-  std::vector<uint32_t> chunk_end_ordinals;
-  size_t released_count = 0;
-  for (const SharedBytes& chunk : log_.chunks) {
-    ByteReader reader(chunk.get_view());
-    while (!reader.get_remaining().empty()) {
-      prefetch_packet(reader.get_remaining().data(), kSequentialPrefetchDistance);
-      decoder_.decode_entry(reader, visitor);
+  void decode_chunks(auto visitor) {
+    std::vector<uint32_t> chunk_end_ordinals;
+    size_t released_count = 0;
+    for (const SharedBytes& chunk : chunks_) {
+      ByteReader reader(chunk.get_view());
+      while (!reader.get_remaining().empty()) {
+        prefetch_packet(reader.get_remaining().data(), kSequentialPrefetchDistance);
+        decoder_.decode_entry(reader, visitor);
+      }
+      write_block();
+      CALLCAP_CHECK(!reader.has_failed());
+      // The log of the current slice reuses the chunks that no later copy can refer to.
+      chunk_end_ordinals.push_back(decoder_.get_rtp_count());
+      while (chunk_end_ordinals[released_count] + decoder_.get_window_size() < decoder_.get_rtp_count())
+        chunks_[released_count++] = {};
     }
-    CALLCAP_CHECK(!reader.has_failed());
-    scatter_block();
-    // The log of the current slice reuses the chunks that no later copy can refer to.
-    chunk_end_ordinals.push_back(decoder_.get_rtp_count());
-    while (chunk_end_ordinals[released_count] + decoder_.get_window_size() < decoder_.get_rtp_count())
-      log_.chunks[released_count++] = {};
+    chunks_.clear();
   }
-}
 
-void LogScatter::scatter_log() {
+  // The rank is the packet's order among all observations with its time, because a later link can join any
+  // two calls.
+  uint16_t take_tie_rank(Timestamp time) {
+    if (std::exchange(time_, time) != time) return node_rank_ = 0;
+    return node_rank_ += node_rank_ < UINT16_MAX;
+  }
+
+  // Prefetches the destinations of the next packets of the track and its fragment.
+  [[gnu::always_inline]] void write_and_prefetch(const LoggedPacket& packet) {
+    write_packet(packet);
+    const Target& target = targets_[packet.track];
+    prefetch_line(target.next_record, kCacheLineSize);
+    if (!packet.is_copy) payloads_[target.builder_index].prefetch_end(kPayloadPrefetchDistance);
+  }
+
+  [[gnu::always_inline]] void add_to_block(const LoggedPacket& packet) {
+    __builtin_prefetch(&targets_[packet.track]);
+    block_[block_size_++] = packet;
+    if (block_size_ == block_.size()) write_block();
+  }
+
+  // Each loop prefetches the memory that the next one uses.
+  void write_block() {
+    const std::span packets(block_.data(), std::exchange(block_size_, 0));
+    for (const LoggedPacket& packet : packets) {
+      const Target& target = targets_[packet.track];
+      if (target.builder_index == 0) continue;
+      __builtin_prefetch(&payloads_[target.builder_index]);
+      prefetch_line(target.next_record, sizeof(PacketRecord) - 1);
+    }
+    for (const LoggedPacket& packet : packets) {
+      const uint32_t builder_index = targets_[packet.track].builder_index;
+      if (!packet.is_copy && builder_index != 0) payloads_[builder_index].prefetch_end();
+    }
+    for (const LoggedPacket& packet : packets) write_packet(packet);
+  }
+
+  [[gnu::always_inline]] void write_packet(const LoggedPacket& packet) {
+    Target& target = targets_[packet.track];
+    const uint16_t tie_rank = take_tie_rank(packet.time);
+    if (target.builder_index == 0) return;
+    PacketRecord record = packet.make_record();
+    record.time_offset = packet.time - slice_start_;
+    record.tie_rank = tie_rank;
+    record.payload_offset = store_payload(packet, target.builder_index);
+    store_unaligned(target.next_record, record);
+    target.next_record += sizeof(record);
+  }
+
+  // The tag of a payload holds the builder that has it and its offset there.
+  [[gnu::always_inline]] uint32_t store_payload(const LoggedPacket& packet, uint32_t builder_index) {
+    if (!packet.payload_tag) return payloads_[builder_index].append_payload(packet.payload);
+    if (*packet.payload_tag >> 32 != builder_index)
+      *packet.payload_tag =
+          uint64_t{builder_index} << 32 | payloads_[builder_index].append_payload(packet.payload);
+    return static_cast<uint32_t>(*packet.payload_tag);
+  }
+
+  std::vector<SharedBytes> chunks_;
+  const Timestamp slice_start_;
+  std::vector<Target> targets_;
+  const std::span<PayloadBuffer> payloads_;
+  LogDecoder decoder_;
+  std::array<LoggedPacket, LogDecoder::kTagLifetime> block_;
+  size_t block_size_ = 0;
+  // Of the previous packet.
+  Timestamp time_ = -1;
+  // The compiler would read 16 bits with a wider load, which waits for all earlier stores and their cache
+  // misses.
+  uint32_t node_rank_ = 0;
+};
+
+void LogScatter::scatter_log(size_t thread_count) {
   for (Target& target : targets_) {
     if (target.role != Role::kDeferred)
       target.next_record = builders_[target.builder_index]->layout.records[target.track_index].data();
   }
-  payloads_.resize(builders_.size());
+  // The builders' payload buffers are moved here, because a dense array stays in the cache.
+  std::vector<PayloadBuffer> payloads(builders_.size());
   for (size_t index = 1; index < builders_.size(); ++index)
-    payloads_[index] = std::move(builders_[index]->payloads);
+    payloads[index] = std::move(builders_[index]->payloads);
 
-  targets_.size() <= kMaxCachedTrackCount ? decode_chunks(DirectVisitor{{}, *this})
-                                          : decode_chunks(BlockVisitor{{}, *this});
+  std::vector<std::unique_ptr<Pass>> passes;
+  for (size_t share = 0; share < thread_count; ++share) {
+    std::vector<Target> targets = targets_;
+    // Builders are numbered in the order of their first packets, so a share has long runs in the log.
+    for (Target& target : targets) {
+      if (target.builder_index * thread_count / builders_.size() != share) target.builder_index = 0;
+    }
+    passes.push_back(std::make_unique<Pass>(log_, std::move(targets), payloads));
+  }
   log_.chunks.clear();
+  run_in_parallel(thread_count, [&](size_t share) { passes[share]->scatter_chunks(); });
 
   for (size_t index = 1; index < builders_.size(); ++index)
-    builders_[index]->payloads = std::move(payloads_[index]);
+    builders_[index]->payloads = std::move(payloads[index]);
 }
 
 }  // namespace callcap

@@ -16,6 +16,10 @@ namespace {
 // A cut gets one tick for this much of its log, up to kMaxTicksPerCut.
 constexpr size_t kBytesPerTick = 16 << 20;
 constexpr size_t kMaxTicksPerCut = 16;
+// The engine waits for a cut that exceeds its ticks, and reads no ring meanwhile. One thread needs most of them
+// for this much. Each further thread adds a third of the CPU time.
+constexpr size_t kBytesPerThread = 1 << 30;
+constexpr size_t kMaxThreadCount = 4;
 
 constexpr uint32_t kFirstIpFragmentKey = 2 * log_format::kMaxTrackCount;
 
@@ -190,7 +194,7 @@ class SliceCutter::Cut {
     scatter_.add_tracks();
     signaling_.insert_packets(options_);
     fragments_.lay_out_fragments(options_, get_slice(range_.start));
-    scatter_.scatter_log();
+    scatter_.scatter_log(std::min(1 + log_size_ / kBytesPerThread, kMaxThreadCount));
     std::vector<EmittedFragment> fragments;
     fragments_.emit_fragments(options_, get_slice(range_.start), fragments);
     signaling_ = {};
