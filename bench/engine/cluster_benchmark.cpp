@@ -43,6 +43,7 @@ void read_packets(Engine& engine, std::span<const Observation> observations) {
 struct RoleCost {
   int node_count = 0;
   uint64_t observation_count = 0;
+  uint64_t log_size = 0;
   std::map<std::string_view, Duration> stage_times;
 };
 
@@ -111,8 +112,8 @@ class MeasuredCluster {
         stages += fmt::format(", {} {:.2f}", stage, to_seconds(time) * scale);
         total_time += time;
       }
-      fmt::print("{}: {:.2f} ms/s per node{}; {:.0f} observations/s\n", role, to_seconds(total_time) * scale,
-                 stages, cost.observation_count / seconds / cost.node_count);
+      fmt::print("{}: {:.2f} ms/s per node{}; {:.0f} observations/s, {:.2f} log bytes each\n", role, to_seconds(total_time) * scale,
+                 stages, cost.observation_count / seconds / cost.node_count, 1.0 * cost.log_size / cost.observation_count);
     }
     fmt::print("digests: output {:016x}, log {:016x}, checkpoints {:016x}\n", output_digest_, log_digest_,
                checkpoint_digest_);
@@ -138,6 +139,7 @@ class MeasuredCluster {
     });
     SharedBytes batch;
     node.measure_stage("log", [&] { batch = encode_batch({}, engine.take_log_batch()); });
+    node.cost->log_size += batch.size();
     node.inbox.clear();
     node.frames.clear();
     node.observations.clear();
