@@ -6,11 +6,18 @@
 // docs/formats/log-batch.md.
 namespace callcap {
 
+// The law and predictor of a stream's previous payload. Choosing them takes a quarter of the encoder's time.
+struct RiceHistory {
+  static constexpr uint8_t kNoMode = UINT8_MAX;
+
+  uint8_t mode = kNoMode;
+};
+
 // encode_rice_payload may write this much more than the size of its payload.
 inline constexpr size_t kRiceOutputMargin = 512;
 
 // Returns the size of the result, or 0 unless that is less than the size of `payload`.
-size_t encode_rice_payload(ByteView payload, uint8_t* output);
+size_t encode_rice_payload(ByteView payload, uint8_t* output, RiceHistory& history);
 
 // Invalid input makes `reader` fail.
 void decode_rice_payload(ByteReader& reader, MutableByteView payload);
