@@ -163,7 +163,7 @@ class MeasuredCluster {
   [[gnu::noinline]] void add_to_digests(const EngineOutput& output, const SharedBytes& batch) {
     const auto add_text = [this](std::string_view text) { output_digest_ = hash_text(text, output_digest_); };
     for (const pb::Record& record : output.records) add_text(record.SerializeAsString());
-    for (const auto& [destination, update] : output.peer_updates)
+    for (const auto& [destination, update, send_time] : output.peer_updates)
       add_text(destination + update.SerializeAsString());
     for (const EmittedFragment& fragment : output.fragments) {
       add_text(fragment.record.SerializeAsString());
