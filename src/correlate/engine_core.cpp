@@ -156,7 +156,7 @@ size_t EngineCore::add_block(std::span<const Observation> observations, bool enf
     if (!stream) {
       if (std::exchange(has_parsed_packet_, false)) prefetch_signaling(observations.subspan(count));
       decode_observation(observation, enforces_limits);
-    } else if (checks_memory && !admit_media(stream->key)) {
+    } else if (checks_memory && !admit_predicted_media(*stream)) {
       add_outcome(PacketOutcome::kDiscarded);
     } else {
       recorder_.add_predicted_packet(*stream, observation);
@@ -286,6 +286,12 @@ bool EngineCore::exceeds_memory(size_t percent, StreamKind kind, bool is_new_str
                        percent_size * kMaxUnmatchedLimitPercent);
   }
   return get_buffered_byte_count() + matched_bytes_.get_reserved_byte_count() > limit;
+}
+
+// A flood keeps the memory at the limit of unmatched packets, and must not add lookups to those of calls.
+bool EngineCore::admit_predicted_media(const Stream& stream) {
+  return (matched_bytes_.has_rtp_track(stream) && !exceeds_memory(100, StreamKind::kRtp)) ||
+         admit_media(stream.key);
 }
 
 bool EngineCore::admit_media(const StreamKey& key) {

@@ -90,6 +90,7 @@ class EngineCore {
   // Returns false unless `packet` is a message of a call that is refused early.
   bool skip_signaling(const Observation& observation, const DecodedPacket& packet);
   bool admit_media(const StreamKey& key);
+  bool admit_predicted_media(const Stream& stream);
   size_t get_buffered_byte_count() const { return log_.get_byte_count() + cutter_.get_byte_count(); }
   // Below 100 percent, the memory that the calls in progress will need counts as used.
   bool exceeds_memory(size_t percent, StreamKind kind, bool is_new_stream = false) const;

@@ -7,11 +7,11 @@ namespace callcap {
 void MatchedByteCounter::count_tracks(std::span<const LogTrack> tracks) {
   const auto [entry, is_new_slice] = byte_counts_.insert_or_assign(get_slice(state_.now), 0);
   if (is_new_slice) {
-    matched_tracks_.clear();
-    classified_track_count_ = 0;
+    is_matched_.clear();
+    classified_range_ = get_slice_range(entry->first);
     previous_peak_byte_count_ = std::exchange(peak_byte_count_, 0);
   }
-  const uint32_t first_index = std::exchange(classified_track_count_, tracks.size());
+  const size_t first_index = is_matched_.size();
   const auto find_stream = [&](size_t index) {
     return state_.streams.find_stream(tracks[first_index + index].stream);
   };
@@ -23,12 +23,15 @@ void MatchedByteCounter::count_tracks(std::span<const LogTrack> tracks) {
       },
       [&](size_t index) {
         const Stream* stream = find_stream(index);
-        if (!stream || filters_.is_captured(stream->get_local_endpoint()) ||
-            filters_.is_captured(stream->get_remote_endpoint()))
-          matched_tracks_.push_back(first_index + index);
+        is_matched_.push_back(!stream || filters_.is_captured(stream->get_local_endpoint()) ||
+                              filters_.is_captured(stream->get_remote_endpoint()));
       });
-  for (const uint32_t index : matched_tracks_)
-    entry->second += tracks[index].payload_size + tracks[index].packet_count * log_format::kMaxRtpEntrySize;
+  size_t byte_count = 0;
+  for (size_t index = 0; index < tracks.size(); ++index) {
+    byte_count += is_matched_[index] *
+                  (tracks[index].payload_size + tracks[index].packet_count * log_format::kMaxRtpEntrySize);
+  }
+  entry->second = byte_count;
   peak_byte_count_ = std::max(peak_byte_count_, get_byte_count());
 }
 

@@ -17,6 +17,11 @@ class MatchedByteCounter {
   // Call it at every tick, with the tracks of the slice of EngineState::now. It classifies each track once.
   void count_tracks(std::span<const LogTrack> tracks);
   void remove_cut_slices(const SliceCutter& cutter);
+  // True if the RTP track of `stream` in the slice of EngineState::now is counted. It needs no lookup.
+  bool has_rtp_track(const Stream& stream) const {
+    return stream.last_time >= classified_range_.start && state_.now < classified_range_.end &&
+           stream.rtp_track < is_matched_.size() && is_matched_[stream.rtp_track];
+  }
   size_t get_byte_count() const;
   // Returns the peak of get_byte_count() in the last two slices.
   size_t get_peak_byte_count() const { return std::max(peak_byte_count_, previous_peak_byte_count_); }
@@ -27,8 +32,8 @@ class MatchedByteCounter {
   const EngineState& state_;
   const FilterManager& filters_;
   std::map<int64_t, size_t> byte_counts_;  // By slice.
-  std::vector<uint32_t> matched_tracks_;   // Indexes in the current slice.
-  uint32_t classified_track_count_ = 0;
+  TimeRange classified_range_;
+  std::vector<uint8_t> is_matched_;  // By track of that slice.
   size_t peak_byte_count_ = 0;  // In the current slice.
   size_t previous_peak_byte_count_ = 0;
   size_t reserved_byte_count_ = 0;

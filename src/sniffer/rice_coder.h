@@ -2,11 +2,11 @@
 
 #include "fragment/byte_stream.h"
 
-// A G.711 coder that needs no state beyond one payload. It is lossless for any bytes. See
+// A G.711 coder whose decoder needs no state beyond one payload. It is lossless for any bytes. See
 // docs/formats/log-batch.md.
 namespace callcap {
 
-// The law and predictor of a stream's previous payload. Choosing them takes a quarter of the encoder's time.
+// The law and predictor of a stream's previous payload. The encoder reuses them, which saves a tenth of its time.
 struct RiceHistory {
   static constexpr uint8_t kNoMode = UINT8_MAX;
 
