@@ -112,8 +112,9 @@ class MeasuredCluster {
         stages += fmt::format(", {} {:.2f}", stage, to_seconds(time) * scale);
         total_time += time;
       }
-      fmt::print("{}: {:.2f} ms/s per node{}; {:.0f} observations/s, {:.2f} log bytes each\n", role, to_seconds(total_time) * scale,
-                 stages, cost.observation_count / seconds / cost.node_count, 1.0 * cost.log_size / cost.observation_count);
+      fmt::print("{}: {:.2f} ms/s per node{}; {:.0f} observations/s, {:.2f} log bytes each\n", role,
+                 to_seconds(total_time) * scale, stages, cost.observation_count / seconds / cost.node_count,
+                 1.0 * cost.log_size / cost.observation_count);
     }
     fmt::print("digests: output {:016x}, log {:016x}, checkpoints {:016x}\n", output_digest_, log_digest_,
                checkpoint_digest_);

@@ -151,7 +151,8 @@ class RelayLoad {
   }
 
   Engine proxy_{{.node = "proxy", .interfaces = {{"eth0"}}}, make_topology()};
-  Engine relay_{{.node = "relay", .interfaces = {{"eth0"}}, .memory_limit = size_t{8} << 30}, make_topology()};
+  Engine relay_{{.node = "relay", .interfaces = {{"eth0"}}, .memory_limit = size_t{8} << 30},
+                make_topology()};
   std::mt19937 random_{1};
   std::vector<CallState> calls_;
   Bytes ring_ = Bytes(kPollSize * kFrameSize);

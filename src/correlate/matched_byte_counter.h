@@ -34,7 +34,7 @@ class MatchedByteCounter {
   std::map<int64_t, size_t> byte_counts_;  // By slice.
   TimeRange classified_range_;
   std::vector<uint8_t> is_matched_;  // By track of that slice.
-  size_t peak_byte_count_ = 0;  // In the current slice.
+  size_t peak_byte_count_ = 0;       // In the current slice.
   size_t previous_peak_byte_count_ = 0;
   size_t reserved_byte_count_ = 0;
 };

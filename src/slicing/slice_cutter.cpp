@@ -16,8 +16,8 @@ namespace {
 // A cut gets one tick for this much of its log, up to kMaxTicksPerCut.
 constexpr size_t kBytesPerTick = 16 << 20;
 constexpr size_t kMaxTicksPerCut = 16;
-// The engine waits for a cut that exceeds its ticks, and reads no ring meanwhile. One thread needs most of them
-// for this much. Each further thread adds a third of the CPU time.
+// The engine waits for a cut that exceeds its ticks, and reads no ring meanwhile. One thread needs most of
+// them for this much. Each further thread adds a third of the CPU time.
 constexpr size_t kBytesPerThread = 1 << 30;
 constexpr size_t kMaxThreadCount = 4;
 

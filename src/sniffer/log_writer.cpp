@@ -6,6 +6,12 @@ namespace callcap {
 namespace {
 
 constexpr size_t kMaxOpenFiles = 3;
+// Freeing the space of a file can take 0.3 s per GiB, for which later batches would keep their ring space.
+constexpr uint64_t kMinLargeFileSize = uint64_t{256} << 20;
+
+Task<> close_files(EventLoop& loop, std::vector<std::shared_ptr<File>> files) {
+  co_await run_in_worker(loop, WorkerPool::kLog, [&] { files.clear(); }, JobCompletion::kDeferred);
+}
 
 // Adjacent chunks share a write, because each direct write waits for the disk.
 Status write_chunks(File& file, std::span<const LogChunk> chunks) {
@@ -73,8 +79,10 @@ Task<> LogWriter::commit_groups() {
                                          kMaxWriteDeferral);
     const Group group = *std::exchange(next_group_, std::nullopt);
     running_group_start_ = group.start;
-    Status status =
-        co_await run_in_worker(loop_, WorkerPool::kLog, [&] { return commit_group(group); }, completion_);
+    std::vector<std::shared_ptr<File>> unlinked_files;
+    Status status = co_await run_in_worker(
+        loop_, WorkerPool::kLog, [&] { return commit_group(group, unlinked_files); }, completion_);
+    if (!unlinked_files.empty()) loop_.spawn_task(close_files(loop_, std::move(unlinked_files)));
     running_group_start_.reset();
     first_error_.Update(status);
     backlog_size_ -= group.size;
@@ -84,11 +92,15 @@ Task<> LogWriter::commit_groups() {
   is_committing_ = false;
 }
 
-Status LogWriter::commit_group(const Group& group) {
+Status LogWriter::commit_group(const Group& group, std::vector<std::shared_ptr<File>>& unlinked_files) {
   Status status;
   for (const auto& [file_slice, chunks] : group.chunks_by_file) status.Update(write_file(file_slice, chunks));
   for (const int64_t file_slice : group.removed_files) {
     open_files_.erase(file_slice);
+    if (large_files_.erase(file_slice) != 0) {
+      if (auto file = disk_.open_file(name_.get_path(file_slice), Disk::OpenMode::kExisting); file.ok())
+        unlinked_files.push_back(*std::move(file));
+    }
     if (const Status removal = disk_.remove_file(name_.get_path(file_slice)); !removal.ok()) {
       spdlog::warn("cannot remove a capture log file: {}", get_message(removal));
     }
@@ -102,6 +114,7 @@ Status LogWriter::write_file(int64_t file_slice, std::span<const LogChunk> chunk
     ASSIGN_OR_RETURN(open_files_[file_slice],
                      disk_.open_file(name_.get_path(file_slice), Disk::OpenMode::kCreateIfMissing));
   }
+  if (chunks.back().offset >= kMinLargeFileSize) large_files_.insert(file_slice);
   File& file = *open_files_[file_slice];
   RETURN_IF_ERROR(write_chunks(file, chunks));
   return file.sync_data();

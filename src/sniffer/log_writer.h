@@ -58,7 +58,8 @@ class LogWriter {
   Group& get_next_group();
   Future<Status> start_commit();
   Task<> commit_groups();
-  Status commit_group(const Group& group);
+  // Adds the large files that it removes to `unlinked_files`. Closing one frees its space.
+  Status commit_group(const Group& group, std::vector<std::shared_ptr<File>>& unlinked_files);
   Status write_file(int64_t file_slice, std::span<const LogChunk> chunks);
 
   EventLoop& loop_;
@@ -73,7 +74,9 @@ class LogWriter {
   bool is_committing_ = false;
   std::optional<Timestamp> running_group_start_;
   Status first_error_;
-  std::map<int64_t, std::shared_ptr<File>> open_files_;  // Used by the commit job only.
+  // These are used by the commit job only.
+  std::map<int64_t, std::shared_ptr<File>> open_files_;
+  FileSlices large_files_;
 };
 
 // Removes `files`, oldest first. Afterwards `writer` may be destroyed.

@@ -6,7 +6,8 @@
 // docs/formats/log-batch.md.
 namespace callcap {
 
-// The law and predictor of a stream's previous payload. The encoder reuses them, which saves a tenth of its time.
+// The law and predictor of a stream's previous payload. The encoder reuses them, which saves a tenth of its
+// time.
 struct RiceHistory {
   static constexpr uint8_t kNoMode = UINT8_MAX;
 

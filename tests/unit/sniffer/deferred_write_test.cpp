@@ -50,6 +50,45 @@ TEST_F(LogWriterTest, OtherChunkEndsTheDeferralAndEachKeepsItsOffset) {
   EXPECT_EQ(read_text(), "abcdef");
 }
 
+// Has one file, which discards its bytes. As in POSIX, its space is freed once it is both removed and closed.
+struct OneFileDisk : Disk, File {
+  StatusOr<std::shared_ptr<File>> open_file(const std::string& /*path*/, OpenMode /*mode*/) override {
+    return std::shared_ptr<File>(space, this);
+  }
+  Status remove_file(const std::string& /*path*/) override {
+    was_freed_by_removal = std::exchange(space, nullptr).use_count() == 1;
+    return absl::OkStatus();
+  }
+  Status write_pieces_at(uint64_t /*offset*/, std::span<const ByteView> /*pieces*/) override { return {}; }
+  Status sync_data() override { return {}; }
+
+  Status rename_file(const std::string& /*from*/, const std::string& /*to*/) override { return unused; }
+  StatusOr<std::vector<std::string>> list_files(const std::string& /*directory*/) override { return unused; }
+  StatusOr<DiskSpace> get_space() override { return unused; }
+  StatusOr<SharedBytes> read_at(uint64_t /*offset*/, size_t /*size*/) override { return unused; }
+  Status truncate_to(uint64_t /*size*/) override { return unused; }
+  StatusOr<uint64_t> get_size() override { return unused; }
+  StatusOr<FileIdentity> get_identity() override { return unused; }
+
+  const Status unused = absl::UnimplementedError("LogWriter does not call it");
+  std::shared_ptr<int> space = std::make_shared<int>();
+  bool was_freed_by_removal = false;
+};
+
+TEST_F(LogWriterTest, SpaceOfALargeFileIsFreedOutsideTheCommit) {
+  for (const uint64_t size : {uint64_t{1} << 20, uint64_t{1} << 30}) {
+    OneFileDisk disk;
+    const std::weak_ptr<int> space = disk.space;
+    LogWriter writer(node->get_context().loop, disk, {"log", 1}, 1 << 20);
+    writer.write_chunk({0, size, SharedBytes(Bytes(1))});
+    const Future<Status> removal = writer.remove_file(0);
+    cluster.run_for(kSecond);
+    EXPECT_TRUE(removal.is_ready());
+    EXPECT_TRUE(space.expired());
+    EXPECT_EQ(disk.was_freed_by_removal, size == 1 << 20);
+  }
+}
+
 // The relay has no traffic, but its calls are not yet sealed.
 class EmptyBatchTest : public SnifferClusterTest {
  protected:
