@@ -210,11 +210,11 @@ std::optional<std::string> FragmentSender::choose_node(uint64_t placement_key,
   return std::nullopt;
 }
 
-// Each encoder writes a stripe per slice, however little it has.
+// Each encoder costs a stripe per slice, and a request from nearly every sniffer, however little it has. The
+// second cost grows with the cluster, so a large one has fewer encoders per node.
 size_t FragmentSender::count_signaling_encoders() const {
-  constexpr size_t kStoreNodesPerEncoder = 16;
-  return 1 + context_.membership.get_view()->get_store_pool(context_.name).get_nodes().size() /
-                 kStoreNodesPerEncoder;
+  const size_t node_count = context_.membership.get_view()->get_store_pool(context_.name).get_nodes().size();
+  return std::min(1 + node_count / 16, 4 + node_count / 128);
 }
 
 Duration FragmentSender::get_time_until(int64_t slice, Duration delay_after_end) const {
