@@ -15,6 +15,10 @@ constexpr size_t kMaxGroupSize = size_t{32} << 20;
 constexpr size_t kJobSize = size_t{40} << 20;
 // Lets fragments that several senders repeat at the same time meet.
 constexpr Duration kMinCollectionDuration = 100 * kMillisecond;
+// The live blocks of a slice alternate between this many writers, in runs of this size. One stripe is then
+// encrypted and sent while the holders of another sync.
+constexpr size_t kWriterCount = 2;
+constexpr size_t kWriterRunSize = size_t{60} << 20;
 // All senders together may have this many stripes of backlog here, so that the next stripe is always ready.
 constexpr size_t kBacklogWindowStripeCount = 4;
 
@@ -173,14 +177,17 @@ Task<> SliceCollector::store_collection(CollectionKey key) {
   const std::vector<size_t> requested_counts = co_await wait_for_all(context_.loop, std::move(jobs));
   for (const size_t count : requested_counts) statistics_.requested_fragment_count += count;
   std::vector<SegmentWriter::PendingLocation> locations;
+  size_t encoded_size = 0;
   for (size_t index = 0; index < groups.size(); ++index) {
     FragmentGroup& input = collection.inputs[index];
     // A stripe that starts later might end after the senders have given up.
     options.deadline = groups[index].deadline - kMaxStripeDuration;
     ++statistics_.block_count;
-    for (const TierBlock& block : input.blocks) statistics_.encoded_size += block.bytes.size();
-    locations.push_back(writer_.add_blocks(std::move(input.blocks), options));
+    for (const TierBlock& block : input.blocks) encoded_size += block.bytes.size();
+    const size_t writer_index = is_backlog ? 0 : encoded_size / kWriterRunSize % kWriterCount;
+    locations.push_back(writer_.add_blocks(std::move(input.blocks), options, writer_index));
   }
+  statistics_.encoded_size += encoded_size;
   for (size_t index = 0; index < groups.size(); ++index) {
     co_await locations[index].wait_until_ready();
     Group& group = groups[index];

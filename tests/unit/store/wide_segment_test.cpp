@@ -95,6 +95,17 @@ TEST(WideSegmentTest, SliceOf24MiBIsOneStripe) {
   EXPECT_EQ(append_count, 60);
 }
 
+TEST(WideSegmentTest, SliceOf70MiBIsWrittenToTwoSegments) {
+  StoreCluster cluster(64);
+  const pb::Segment first = write_stripe(cluster);
+  uint64_t& append_count = cluster.get_links().request_counts["store.append_piece"] = 0;
+  write_stripe(cluster, 61 * kLargeCallCount);
+  EXPECT_EQ(append_count, 2 * 60);
+  EXPECT_EQ(cluster.get_segments().size(), 2);
+  EXPECT_EQ(write_stripe(cluster).id(), first.id());
+  EXPECT_TRUE(cluster.are_all_readable());
+}
+
 TEST(WideSegmentTest, WaitsUntilEveryMemberReadsTheFormat) {
   StoreCluster cluster(64);
   const pb::NodeInfo upgraded = *cluster.get_membership().get_view()->find_node("store1");
