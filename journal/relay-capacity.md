@@ -84,4 +84,4 @@ The shorter interval, the checkpoint ratio, and the hash lookups of filters and 
   peer updates 8%, planning the cut 8%. Shedding starts at 0.76. On the idle machine, the capture and cut threads together took 0.35 at 10,000 calls, so the stalls below probably come first.
 - **Polls start from the event loop,** which took up to 100 ms of CPU time between two polls for the fragments of 20,000 calls. Planning a cut took up to 210 ms.
 - **A late relay does more work.** It moves and spills packets on the capture thread, sends complete fragments, and copies its log to a new mirror.
-- **One stripe is in flight at a time.** A slice of 20,000 calls has about 40, which must be synced within 2.5 s.
+- **One stripe is in flight at a time.** A slice of 20,000 calls has about 40, which must be synced within 2.5 s. [Larger and concurrent stripes](data-path-cpu.md) have since cut that time to a quarter.

@@ -21,7 +21,7 @@ a load average of 60, in ns per observation:
 | Encoding | 226, 252, 307 | 300, 330, 371 |
 | Decoding | 257, 223, 219 | 252, 260, 314 |
 
-That is about 70 ns more to encode. Each payload is a call that depends on the previous one, so a separate XXH3 per payload may be faster; that was not measured.
+That is about 70 ns more to encode. Each payload is a call that depends on the previous one, so a separate XXH3 per payload may be faster. It was not, and [another change](../data-path-cpu.md) won most of the time back.
 
 The index's cost was not measured again. By [earlier figures](../index-bytes.md), a decoding takes 120 us per call, which is 0.18 cores per replica at 1,500
 calls/s. A [copy](../index-copy.md) returns from 29 to about 196 us per call for its decoding, on up to 8 threads.
