@@ -23,7 +23,8 @@ Times are from a Zen 5 virtual machine with a load average of 50 to 700. **None 
 - **Late fragments probably caused most appends on 400 machines.** On time, 247 relays write about 6,000 pieces of 96 kB per second. But 447 fragments per second were late, and each group of them was a stripe of its own in the open 111+9 segment.
   That is up to 54,000 further appends per second, and the total of 68,000 requests leaves room for about 10,000. No counter divided them by method.
   The narrow segment costs up to 21 KiB more parity per such stripe, which is at most 0.5% of that run's disk bytes. Below 5 kB it saves bytes, because each piece has a header.
-- **A stripe took 140 ms, mostly in waits.** Its requests and responses are deferred until the receiver's next poll. With 16 MiB at a time, 20% at 2,400 calls is 100% at 12,000, which may be why 15,000 failed. 20,000 calls were not run again.
+- **A stripe took 140 ms, mostly in waits.** Its requests and responses are deferred until the receiver's next poll. With 16 MiB at a time, 20% at 2,400 calls would be 100% at 12,000 with 18+2. That is not the only limit: in a profile with 10 store nodes, the first losses, from 14,300 calls, followed
+  100 to 400 ms in which the log thread was busy, probably with a checkpoint or with removing a file from tmpfs. 20,000 calls were not run with these changes.
 - **Nearly every slice of a loaded cluster had an encoder that waited until 4.4 s**, and every proxy and gateway waits for all its encoders. The cause was mainly the early media of a cancelled fork. These waits also let some late SIP join its call's block, which it now misses.
 
 ## What failed
