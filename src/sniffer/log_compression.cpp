@@ -57,7 +57,6 @@ class TrackHistory {
     uint16_t ip_id = 0;
     uint16_t ip_sum = 0;        // Of the identification and the checksum. It rarely changes.
     uint16_t udp_checksum = 0;  // Constant with checksum offload.
-    RiceHistory rice;           // For the encoder only.
   };
 
   Fields& get_fields(uint16_t track) {
@@ -76,15 +75,11 @@ class TrackHistory {
 uint8_t* write_rtp_item(const RtpEntry& entry, const uint8_t* body, TrackHistory& history, uint8_t* output) {
   uint8_t* const tag_address = output++;
   uint8_t tag = 0;
-  RiceHistory no_history;
-  RiceHistory* rice_history = &no_history;
   if ((entry.word >> 24 | entry.time_delta >> 8 | entry.size_or_distance >> 8) == 0) {
     const auto track = static_cast<uint16_t>(entry.word >> 8);
     const auto ip_sum = static_cast<uint16_t>(entry.ip_id + entry.ip_checksum);
-    TrackHistory::Fields& fields = history.get_fields(track);
     const TrackHistory::Fields previous =
-        std::exchange(fields, {entry.ip_id, ip_sum, entry.udp_checksum, fields.rice});
-    rice_history = &fields.rice;
+        std::exchange(history.get_fields(track), {entry.ip_id, ip_sum, entry.udp_checksum});
     const auto ip_id_delta = static_cast<uint16_t>(entry.ip_id - previous.ip_id);
     store_unaligned(
         output, ShortFields{track, static_cast<uint8_t>(entry.time_delta),
@@ -104,7 +99,7 @@ uint8_t* write_rtp_item(const RtpEntry& entry, const uint8_t* body, TrackHistory
   }
   if (entry.get_prefix_size() != 0) output = std::copy_n(body, sizeof(uint64_t), output);
   const ByteView payload(body + entry.get_prefix_size(), entry.get_payload_size());
-  if (const size_t size = encode_rice_payload(payload, output, *rice_history)) {
+  if (const size_t size = encode_rice_payload(payload, output)) {
     *tag_address = tag | kIsRiceCoded;
     return output + size;
   }
@@ -115,7 +110,7 @@ uint8_t* write_rtp_item(const RtpEntry& entry, const uint8_t* body, TrackHistory
 RtpEntry read_rtp_fields(ByteReader& reader, uint8_t tag, TrackHistory& history) {
   if (!(tag & kHasShortFields)) return reader.read_fixed<RtpEntry>();
   const auto fields = reader.read_fixed<ShortFields>();
-  auto& [ip_id, ip_sum, udp_checksum, rice] = history.get_fields(fields.track);
+  auto& [ip_id, ip_sum, udp_checksum] = history.get_fields(fields.track);
   ip_id += fields.ip_id_delta + (tag & kHasLargeIpIdDelta ? reader.read_fixed<uint8_t>() << 8 : 0);
   if (tag & kHasIpChecksum) ip_sum = reader.read_fixed<uint16_t>();
   if (tag & kHasUdpChecksum) udp_checksum = reader.read_fixed<uint16_t>();

@@ -137,10 +137,9 @@ CALLCAP_ALWAYS_INLINE uint8_t* write_planes(std::span<const Lanes> residuals, un
 }
 
 // `codes` are 1 to kMaxGroupCount groups. Returns the size of the result, or 0 if it is too large.
-CALLCAP_MULTIVERSIONED size_t encode_groups(ByteView codes, uint8_t* output, RiceHistory& history) {
+CALLCAP_MULTIVERSIONED size_t encode_groups(ByteView codes, uint8_t* output) {
   const Samples first = load_first_samples(codes.data());
-  if (history.mode == RiceHistory::kNoMode) history.mode = first.choose_mode();
-  const uint8_t mode = history.mode;
+  const uint8_t mode = first.choose_mode();
   std::array<Lanes, kMaxGroupCount> storage;
   const std::span residuals(storage.data(), codes.size() / kGroupSize);
   residuals[0] = first.compute_residuals(mode);
@@ -154,10 +153,7 @@ CALLCAP_MULTIVERSIONED size_t encode_groups(ByteView codes, uint8_t* output, Ric
   output[0] = mode | kIsConstant;
   output[1] = codes[0];
   uint8_t* const body = output + 1 + (mode & kIsDifference);
-  if (sum == 0) {
-    history = {};
-    return body - output;
-  }
+  if (sum == 0) return body - output;
   // The quotients are to have a mean of 1 to 2.
   unsigned plane_count = 0;
 #pragma unroll
@@ -169,7 +165,6 @@ CALLCAP_MULTIVERSIONED size_t encode_groups(ByteView codes, uint8_t* output, Ric
             write_quotients(residuals, plane_count, write_planes(residuals, plane_count, body)))
       return end - output;
   }
-  history = {};
   return 0;
 }
 
@@ -226,11 +221,11 @@ CALLCAP_MULTIVERSIONED void decode_groups(ByteReader& reader, MutableByteView co
 
 }  // namespace
 
-size_t encode_rice_payload(ByteView payload, uint8_t* output, RiceHistory& history) {
+size_t encode_rice_payload(ByteView payload, uint8_t* output) {
   const size_t group_count = payload.size() / kGroupSize;
   if (group_count == 0 || group_count > kMaxGroupCount) return 0;
   const size_t coded_size = group_count * kGroupSize;
-  const size_t size = encode_groups(payload.first(coded_size), output, history);
+  const size_t size = encode_groups(payload.first(coded_size), output);
   if (size == 0 || size >= coded_size) return 0;
   return std::copy(payload.data() + coded_size, payload.data() + payload.size(), output + size) - output;
 }

@@ -24,9 +24,9 @@ class RiceCoderTest : public testing::TestWithParam<uint8_t> {
   }
 
   // Expects a round trip. Returns the size of `payload` if the coder refuses it.
-  static size_t get_encoded_size(const Bytes& payload, RiceHistory history = {}) {
+  static size_t get_encoded_size(const Bytes& payload) {
     Bytes encoded(payload.size() + kRiceOutputMargin);
-    const size_t size = encode_rice_payload(payload, encoded.data(), history);
+    const size_t size = encode_rice_payload(payload, encoded.data());
     if (size == 0) return payload.size();
     Bytes restored(payload.size());
     ByteReader reader(ByteView(encoded).first(size));
@@ -57,11 +57,6 @@ TEST_P(RiceCoderTest, LoudToneIsCodedAsDifferences) {
   EXPECT_LT(
       get_encoded_size(make_payload(kPayloadSize, [](size_t index) { return 120 * std::sin(0.1 * index); })),
       kPayloadSize * 3 / 4);
-}
-
-TEST_P(RiceCoderTest, RestoresAPayloadAfterAnyOther) {
-  const Bytes payload = make_payload(kPayloadSize, [&](size_t) { return 3 * noise(random); });
-  for (uint8_t mode = 0; mode < 4; ++mode) get_encoded_size(payload, {mode});
 }
 
 TEST_P(RiceCoderTest, ConstantPayloadTakesTwoBytes) {
