@@ -48,7 +48,7 @@ The real software's calls take 1,533. The last level of RocksDB now uses zstd in
 
 The cost is CPU. On a busy machine a call takes 150 us to encode and 120 us to decode, against 35 and 12 us with zstd. That is 0.17 cores per replica at 1,500 calls/s. The profile is flat,
 over 12,600 binary decisions per call. The sealer reads a long call many times, and decoding took 28% of one simulated plan, so each replica caches 4 MiB of decoded chunks.
-The header that a [copy](index-copy.md) needs adds 7 bytes per call to these figures.
+A [faster code](index-row-cpu.md) has since replaced this one. The header that a [copy](index-copy.md) needs adds 7 bytes per call to these figures.
 
 ## What stands in the way of 1,200
 
