@@ -10,7 +10,7 @@ per CPU-second, and 20,000 calls on one relay. **These changes do not reach the 
 
 `cluster_benchmark` runs the engines of a whole scenario in turn on one thread, so each poll is cold, and prints digests of all outputs and logs.
 Old and new programs ran at the same time under `perf`, once each, on 32 vCPUs at load averages of 50 to 460. Two equal programs on one core
-differed by 1% in total. Two cores differed by up to 7%. Every kept change left the digests of outputs and logs unchanged.
+differed by 1% in total. Two cores differed by up to 7%. The digests of outputs and logs did not change. That traffic has no flood and no slice above 1 GiB.
 
 ## Work per call and per peer
 
